@@ -10,19 +10,22 @@ import (
 
 // awaitReader waits until the reader of a pipe or a socket has taken all that was written, and fails if it ends first.
 func awaitReader(ctx context.Context, file *os.File, mode os.FileMode) error {
-	const longestPause = 50 * time.Millisecond
+	const spinTime, longestPause = 100 * time.Microsecond, 50 * time.Millisecond
 	fd, unread := int(file.Fd()), unreadInPipe
 	if mode&os.ModeSocket != 0 {
 		unread = unreadInSocket
 	}
-	for pause := 10 * time.Microsecond; ; pause = min(2*pause, longestPause) {
+	for began := time.Now(); ; {
 		if left, err := unread(fd); err != nil || left == 0 {
 			return err
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // time.Sleep would take a millisecond
+		// A quick reader has taken it before the shortest sleep would end.
+		if pause := min(time.Since(began), longestPause); pause > spinTime {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // time.Sleep would take a millisecond
+		}
 	}
 }
 

@@ -117,6 +117,14 @@ func (g *Gateway) dropBody(key, body string) {
 
 // queue gives the client a record's message.
 func (g *Gateway) queue(ctx context.Context, r *record) (*client.Sending, error) {
+	sending, err := g.queueContent(ctx, r)
+	if err == nil {
+		g.salts.Store(r.Key, sending.Message.Salt)
+	}
+	return sending, err
+}
+
+func (g *Gateway) queueContent(ctx context.Context, r *record) (*client.Sending, error) {
 	switch {
 	case r.Envelope == nil:
 		return g.client.Queue(ctx, r.To, r.Content)
@@ -131,10 +139,21 @@ func (g *Gateway) queue(ctx context.Context, r *record) (*client.Sending, error)
 	return g.client.QueuePost(ctx, r.To, *r.Envelope, body)
 }
 
-// dossierOf returns an outcome's receipt, if that is for a record's message. A file is known by its envelope, which
-// has its size and the millisecond of its post: all the client's work would wait while it was encrypted again.
+// dossierOf returns an outcome's receipt, if that is for a record's message. All the client's work waits while a
+// message is encrypted again. So one that this run has signed is known by its salt, and a file by its envelope, which
+// has its size and the millisecond of its post.
 func (g *Gateway) dossierOf(r *record, outcome *client.Outcome) (*client.Dossier, error) {
 	config := &g.config.Client
+	salt, _ := g.salts.Load(r.Key)
+	receipted := outcome.Err == nil && outcome.Delivery.Receipt.Message == outcome.Message.Position(config.Network)
+	if receipted && salt == outcome.Message.Salt {
+		d := outcome.Delivery.Dossier()
+		if d.Opening == nil {
+			d.Opening = client.NewOpening(config.Network, config.Secret, &outcome.Message, r.Content)
+		}
+		d.Network = config.Network.ID
+		return d, nil
+	}
 	if r.Body == "" || outcome.Err != nil {
 		return outcome.Dossier(config.Network, config.Secret, r.To, r.Content)
 	}

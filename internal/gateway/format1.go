@@ -158,7 +158,7 @@ func migrateDoubted(tx *boltfile.Tx) error {
 			return failure
 		}
 		r.State, r.Reason = unknown, "outcome unknown: another copy of the gateway may have sent the message"
-		err = errors.Join(err, put(tx.Bucket(recordBucket), key, r))
+		err = errors.Join(err, write(tx, r))
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -37,12 +36,12 @@ func openUnstamped(tx *boltfile.Tx) error {
 	if bucket, err := tx.CreateBucketIfNotExists(unstampedBucket); err != nil || bucket.Sequence() > 0 {
 		return err
 	}
-	return tx.Bucket(recordBucket).ForEach(func(_, value []byte) error {
-		var r record
-		if err := json.Unmarshal(value, &r); err != nil {
+	return tx.Bucket(recordBucket).ForEach(func(key, _ []byte) error {
+		r, err := read(tx, key)
+		if err != nil {
 			return err
 		}
-		return awaitStamp(tx, &r)
+		return awaitStamp(tx, r)
 	})
 }
 
@@ -87,7 +86,7 @@ func (j *journal) keepStamps(places [][]byte, receipts []keptReceipt) error {
 				err = errors.Join(err, awaitStamp(tx, r))
 			case kept.dossier.Stamp != nil:
 				r.setDossier(kept.dossier)
-				err = errors.Join(err, put(tx.Bucket(recordBucket), []byte(r.Key), r))
+				err = errors.Join(err, write(tx, r))
 			}
 		}
 		return err

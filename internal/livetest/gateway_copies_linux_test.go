@@ -1,6 +1,7 @@
 package livetest
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/gateway"
@@ -144,5 +146,34 @@ func twoGatewaysSendAKeyOnce(l *live) {
 	}
 	if read := slices.Sorted(slices.Values(l.drain(secret))); !slices.Equal(read, slices.Sorted(slices.Values(keys))) {
 		l.Errorf("the mailbox has %d messages: %q", len(read), read)
+	}
+}
+
+// The files of a batch share the hashes of their runs. The state is lost before the log has the second's receipts.
+func TestABatchsReceiptsVerifyAndOutlastTheGatewaysState(t *testing.T) {
+	t.Parallel()
+	l := fourNodesUnderLimit(t, 4096)
+	secret := secretIn("0")
+	bob, g := client.IdentityOf(secret), l.gateway()
+	g.deliverBatch(bob, 0, 30)
+	for n := range 30 {
+		path := fmt.Sprint("/v1/messages/n-", n)
+		if n%10 == 5 {
+			d, err := client.ParseDossier(g.fetch(http.StatusOK, "GET", path+"/receipt", "", nil))
+			l.check(err)
+			_, err = d.Verify(l.net.Network)
+			l.check(errors.Join(err, d.Shows(l.net.Network, bob, fmt.Append(nil, n))))
+		}
+		g.fetch(http.StatusNoContent, "DELETE", path, "", nil)
+	}
+	told := g.deliverBatch(bob, 30, 300)
+	g.kill()
+	l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+	g.start()
+	if again := g.deliverBatch(bob, 30, 300); !slices.Equal(again, told) {
+		t.Errorf("the IDs were %.4s, and are %.4s", told, again)
+	}
+	if read := l.drain(secret); len(read) != 330 {
+		t.Errorf("the mailbox has %q", read)
 	}
 }

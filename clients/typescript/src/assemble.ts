@@ -37,6 +37,8 @@ interface Incoming {
   envelope: Hex;
   first: Place;
   parts: number;
+  /** The write of the last part, which goes on while the next is opened. */
+  writing?: Promise<void>;
 }
 
 const spelling = (envelope: Envelope) => hex.encode(encode(Envelope, envelope));
@@ -83,18 +85,22 @@ export class Assembler {
     }
     const file = this.unfinished.get(key);
     if (!file) return undefined;
-    await this.bulk.put(`${file.name}-${file.parts++}`, data, false);
+    await file.writing;
+    file.writing = this.bulk.put(`${file.name}-${file.parts++}`, data, false);
+    file.writing.catch(() => {}); // it is thrown with the next part
     if (file.parts < partsOf(envelope)) return undefined;
     const content = new Uint8Array(envelope.size);
-    for (let at = 0; at < file.parts; at++) content.set(await this.bulk.get(`${file.name}-${at}`), at * partSize);
+    await file.writing;
+    await eachPart(file, async (name, at) => content.set(await this.bulk.get(name), at * partSize));
     await this.drop(key);
     return content;
   }
 
   private async drop(key: string): Promise<void> {
-    const { name, parts } = this.unfinished.get(key)!;
+    const file = this.unfinished.get(key)!;
     this.unfinished.delete(key);
-    for (let at = 0; at < parts; at++) await this.bulk.delete(`${name}-${at}`);
+    await Promise.allSettled([file.writing]);
+    await eachPart(file, (name) => this.bulk.delete(name));
   }
 
   private confirmationIn({ envelope, data, place }: Mail): Confirmation | undefined {
@@ -108,6 +114,14 @@ export class Assembler {
       return undefined;
     }
   }
+}
+
+/** Visits a file's parts in the store, several at a time. */
+async function eachPart({ name, parts }: Incoming, visit: (name: string, at: number) => Promise<void>): Promise<void> {
+  const lanes = 16;
+  await Promise.all(Array.from({ length: lanes }, async (_, first) => {
+    for (let at = first; at < parts; at += lanes) await visit(`${name}-${at}`, at);
+  }));
 }
 
 function goesOn(file: Incoming, mail: Mail, part: Part | undefined): boolean {
