@@ -41,7 +41,27 @@ The aim was that other mail's p99 at most doubles. **It triples**, with 25 nodes
 | As many as do not slow their receipts by half, as shipped | 64 MiB | 51 s | 17 and 27 ms | 31 and 101 ms |
 | Always one | 24 MiB | 20 s | 16 and 26 ms | 27 and 89 ms |
 
-So the window is not the cause: one part keeps those cores busy for longer than a small message takes. Smaller parts were not tried. Nothing was measured with real round trips or slow nodes' lines, as in [CN1](bugs/CN1.md).
+So the window is not the cause: one part keeps those cores busy for longer than a small message takes. 
+With real round trips the aim is met, and the window was the trouble. `BenchmarkBystanders` has 25 nodes at three sites on three cores, ten bystanders, and a file of 20 MB. Each row is one run, and the last has only about 150 messages beside the file.
+
+| Parts on their way | Sent in | Bystanders' p99, before and during |
+|---|---|---|
+| Overlapping, while they take at most 1.5 times the quickest | 255 s | 825 and 838 ms |
+| In bursts, while those take at most 4/3 of the quickest | 327 s | 812 and 816 ms |
+| **In bursts, while those take at most 4/3 of a single part's average** | 18 s | 814 and 893 ms |
+
+We guessed that parts waited for each other's rounds, and built the bursts for that. Then we printed the times: they varied from 604 to 856 ms whatever the size, so no bound on the quickest could hold.
+Overlapping parts with an average were not tried. The bursts stayed because their time bounds that of other mail.
+
+On [slow nodes' lines](bugs/CN1.md) one part is already too much. In the simulator, with round trips of 100 ms and one part on its way, the slowest small message took:
+
+| Each node's uplink | No file | Parts of 8,000 bytes | 16,000 | 32,000 |
+|---|---|---|---|---|
+| 10 Mbit/s | 410 ms | 590 | 870 | 1,500 |
+| 20 Mbit/s | 410 ms | 480 | 580 | 820 |
+| 100 Mbit/s | 410 ms | 420 | 430 | 450 |
+
+The size stays, since it just meets the aim on the 20 Mbit/s that a node should have, and every file's receipt depends on it.
 
 For the 64 MiB, `send` took 30 MiB of memory, `recv` 3.5 s and 37 MiB, and `verify` 0.7 s and 38 MiB.
 

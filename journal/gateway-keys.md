@@ -78,6 +78,8 @@ A receipt counts for a client only until two minutes after its key's successor. 
 The 200 still waits for the log if the message has moved, or is a file, or has a file behind it.
 Receipts wait up to a second for the next claim's page. On a page of their own they would hold that claim up, and a caller that posts in a loop would gain nothing.
 
+`BenchmarkPost` has one section at three sites. A POST took 1,624 ms against the Go client's 807, and 1,934 against 957 with seven members frozen. That is 2.0 times, where the aim was 1.2.
+
 ## What is left
 
 The claim cannot overlap the message. If the message arrives and the claim is lost with the gateway, nothing in the network names the key, and a copy sends it again.

@@ -41,6 +41,4 @@ Four nodes, the gateway and the caller shared three cores of a busy machine, wit
 
 With one log, a spent key must be judged by the later offers of its own sender. By recipient alone, as it was, one device's report would have let another's spent key send again.
 
-We expected batches to be faster. A sync costs nothing there, and a batch waits for its last receipt before the next begins. A POST is still [three receipts in a row](gateway-keys.md#what-is-left).
-
-Under batches, stamping took 37% of the gateway's CPU, nearly all of it in reading and writing records. A record holds its receipt file as JSON, so each read scans that. Receipt files in a bucket of their own are the next step, and need a new format.
+We expected batches to be faster, and they were not until [their receipts were stored more cheaply](interfaces.md#the-gateway).

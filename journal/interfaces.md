@@ -34,15 +34,33 @@ A signature that WebCrypto or Node refuses is checked again by ZIP-215, so the r
 A message's seed no longer depends on its place, so the ephemeral keys of a burst do not wait for each other.
 No receipt was told until all of a burst had been written, since both used one queue. Receipts now go first.
 
-`Send` and `Read` use protobuf. With base64 and TCP's headers no client can go under 1.40 times what a slow line needs. Node's `fetch` has no HTTP/2, and browsers cannot dial, so the multiplexed protocol was not tried.
+`Send` and `Read` use protobuf. With base64 and TCP's headers no client can go under 1.40 times what a slow line needs.
+Behind `tc`, with letters of 60 KB, sending now takes 1.29 times that at 2 Mbit/s and 1.23 at 256 kbit/s, and reading 1.10 and 1.14.
+Node's `fetch` has no HTTP/2, and browsers cannot dial, so the multiplexed protocol was not tried.
 
 ## The gateway
 
 Each receipt file has the hashes of all later messages under its attestation, which was 16 KB on average in a batch. The journal held that as JSON, and read or wrote it five times. It now keeps each run's hashes once.
 A batch's first 256 messages are claimed while the next are signed. [A POST takes two receipts](gateway-keys.md#from-three-receipts-to-two) in place of three.
+On 32 cores that left it at 2.7 times the Go client. Since then it no longer encrypts a message again to match it with its receipt, and keeps receipt files outside its JSON. On three cores those two together made no difference that we could measure.
 
 ## `recv`
 
 It waited for a pipe's reader with `time.Sleep`, which takes a millisecond however little is asked. And it told the section of each acknowledgement as soon as the last call had returned, so the nodes checked thousands. Calls are now 50 ms apart while it is busy.
 
 Acknowledging in batches was rejected. A killed `recv` repeats one message, and `recv | head -1` takes one. So it still syncs for each letter, which on a real disk is its limit.
+
+## The Go client as WebAssembly
+
+TypeScript's policy is written a second time, so we tried the Go one in Node ([patch](interfaces-webassembly.patch)). It had no store, and borrowed Node's sockets. Each sent and read 3,000 small messages, once.
+
+| | Size, and with gzip | Sending | Reading |
+|---|---|---|---|
+| The Go client | 18.1 and 4.3 MB | 2.9 ms | 1.9 ms |
+| TypeScript, with a store, and counting its start | 204 and 73 kB | 1.9 ms | 1.2 ms |
+
+TypeScript stays. TinyGo was not tried.
+
+## What is left
+
+TypeScript reads a file of 20 MB in about seven times the Go client's time. Over a third of that is gone before its first `Read`: Node starts, and a new reader lists itself.
