@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/internal/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -127,6 +128,20 @@ func TestFloodsCostBoundedMemory(t *testing.T) {
 	const limit = 64 << 20
 	padding := &peer.Answer{Cargo: peer.Cargo{Body: make([]byte, 1<<20)}}
 	for name, flood := range map[string]func(w *network, victim *node, i int) []peer.Message{
+		"answers that are all trail": func(w *network, victim *node, i int) []peer.Message {
+			trail, neighbour := make([]chain.Vouch, chain.MaxDepth-1), w.nodes[seats].Address
+			for i := range trail { // the relay waits for its section to vouch for the last signer
+				trail[i].By = chain.Key{Prefix: neighbour.Prefix(1), Roster: make(quorum.Roster, quorum.MaxSeats)}
+			}
+			for k := range 20 {
+				packet := &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: neighbour, Salt: uint64(i<<8 | k)}
+				answer := &peer.Answer{Packet: packet.ID(w.Network), Subject: &chain.Ref{}, Trail: trail}
+				for _, send := range w.turn(victim, core.Frame{From: w.nodes[1].Key, Data: peer.Encode(packet)}).Sends {
+					w.tell(victim, send.To.Key, answer)
+				}
+			}
+			return []peer.Message{padding}
+		},
 		"small packets in large frames": func(w *network, _ *node, i int) []peer.Message {
 			return []peer.Message{padding, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: w.nodes[seats].Address, Salt: uint64(i)}}
 		},

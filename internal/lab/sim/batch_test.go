@@ -39,6 +39,22 @@ func TestJoinsAndOneEvictionShareAHandover(t *testing.T) {
 	check(t, w.Result())
 }
 
+// They are put off only for as long as the section's margin allows, which is far less than the wait for a batch.
+func TestEvictionsThatWeakenASectionDoNotWaitToShareAHandover(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ nodes, dead int }{"two of 25": {25, 2}, "one that leaves 19": {20, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, before := batching(c.nodes)
+			for _, member := range movable(w, w.Members(first("*")))[:c.dead] {
+				member.Crash()
+			}
+			w.Await("a handover", 3*time.Minute, func() bool { return w.Section(first("*")).Generation > before })
+			check(t, w.Result())
+		})
+	}
+}
+
 func TestWhatIsUrgentDoesNotWaitToShareAHandover(t *testing.T) {
 	t.Parallel()
 	crash := func(count int) func(*sim.World, []*sim.Node) {
