@@ -1,6 +1,6 @@
 # What a partition costs
 
-**Decision.** A search for a section's members belongs to the destination, and only the coordinator's goes on through silence. Another member asks once in its turn, and widens one question.
+**Decision.** A search for a section's members belongs to the destination, and only the coordinator's goes on through silence. Another member asks once in its turn, and then sends wide questions that cost about as much as one of the widest.
 [The protocol](../docs/peer-protocol.md#4-a-retry) has the rules.
 
 ## The problem
@@ -25,7 +25,18 @@ At 312 a second (`speed/sections/partition.json`), 7fd22b22 and 72519589 had 15,
 ## The 30 s
 
 Each member still has a turn at every kind of mail in each lap. For a lone destination it now sends the widest question after 2.5 s at most, where it took 6.
-With several it sends one of width 6, which a hostile third can block by luck, and widens the rest if that succeeds. Before, its budget paid for two whole searches, and then for one in 26 s.
+With several it at first sent one of width 6, and widened the rest if that succeeded. **That broke the 30 s.** A live destination behind a leader that drops narrow packets looks like a dark one, so few holders picked it.
+The table has the seconds that its accepted mail took, with a third of both sections hostile, in one run each of `internal/core`.
+
+| Dark sections | 7fd22b22 | One wide question in a turn | Up to ten |
+|---|---|---|---|
+| 3 | 11 | 21 | 11 |
+| 6 | 11 | 57 | 11 |
+| 9 | 11 | 67 | 11 |
+
+So a turn now asks for up to four at width 6, or for ten with all but one at width 3. Those need no leave, or an outage would use up the budget before the healing.
+In `partition.json` that costs 3% more CPU during the cut, and 0.4% after it. The slowest receipt after the healing took 13.5 s, and not 12.6.
+Silent members can still block width 3 by luck, and all holders draw the same nodes for a minute. More than ten destinations are [DN1](bugs/DN1.md).
 
 ## Not built
 

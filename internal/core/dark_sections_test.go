@@ -30,25 +30,29 @@ func (w *network) orphan(count int, sections ...int) (left []*writer) {
 }
 
 // Three distant sections are cut off. Afterwards the relays still lose every packet that does not go wide.
-func TestATurnCostsOneOfferForEachDarkSectionAndOneWidePacket(t *testing.T) {
+func TestATurnCostsOneOfferForEachDarkSectionAndAboutOneWidestPacket(t *testing.T) {
 	t.Parallel()
 	w := newRealNetwork(t, 3, 1).warm()
 	source, dark := w.nodes[:realSeats], w.nodes[5*realSeats:]
 	left := w.orphan(4, 5, 6, 7)
-	offers, wide := map[uint64]bool{}, map[uint64]bool{}
+	offers, widths := map[uint64]bool{}, map[uint64]int{}
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if packet, ok := m.(*peer.Packet); ok && slices.Contains(source, from) {
 			if isOffer(m) {
 				offers[packet.Salt] = true
 			} else if packet.Attempt > 0 {
-				wide[packet.Salt] = true
+				widths[packet.Salt]++
 			}
 		}
 		return slices.Contains(dark, from) == among(dark, to)
 	}
 	w.run(5*time.Second + realLap)
-	if turns := realSeats - 1; len(offers) > 3*turns || len(wide) > turns {
-		t.Errorf("%d turns cost %d offers and %d wide packets", turns, len(offers), len(wide))
+	copies := 0
+	for _, width := range widths {
+		copies += width * width
+	}
+	if turns := realSeats - 1; len(offers) > 3*turns || copies > 11*11*turns {
+		t.Errorf("%d turns cost %d offers, and %d copies of wide packets at a hop", turns, len(offers), copies)
 	}
 	w.pass = losingRelayed(source, dark, relay.FirstGuarded)
 	w.meetsDeadline(left, noWait)

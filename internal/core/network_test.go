@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -39,7 +40,8 @@ type network struct {
 	// delays, if set, says after how long each copy of a frame arrives.
 	delays  func(from *node, to quorum.PublicKey) []time.Duration
 	delayed []delayedFrame // the earliest first
-
+	// busy, if set, is the utilization that every machine keeps reporting.
+	busy load.Utilization
 }
 
 type delayedFrame struct {
@@ -54,6 +56,7 @@ type node struct {
 	machine core.Machine // nil while it is down
 	wakeAt  time.Time
 	waited  time.Duration // how long each frame waits for its CPU, as far as the machine is told
+	gauged  time.Time     // when it was last told how busy its machine is
 }
 
 type frame struct {
@@ -130,6 +133,7 @@ func (w *network) start(n *node) {
 
 // turn gives a node some inputs, and puts what it sends on its way.
 func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
+	w.keepUtilized(n)
 	for _, in := range inputs {
 		n.machine.Step(w.now, in)
 	}
@@ -221,7 +225,7 @@ func (w *network) tell(n *node, from quorum.PublicKey, messages ...peer.Message)
 }
 
 func (w *network) run(d time.Duration) {
-	const storm = 100_000
+	storm := max(100_000, len(w.nodes)*len(w.nodes)/2)
 	for end, steps := w.now.Add(d), 0; ; steps++ {
 		if steps == storm {
 			w.Fatal("the machines never come to rest")

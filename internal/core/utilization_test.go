@@ -11,9 +11,20 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// scarceCPU is a utilization at which every wait that saves CPU is in force.
+const scarceCPU load.Utilization = 50
+
 func (w *network) utilize(busy load.Utilization, nodes ...*node) {
 	for _, n := range nodes {
 		w.turn(n, core.Utilized{Busy: busy})
+	}
+}
+
+// keepUtilized gives a node the network's utilization as often as a driver would.
+func (w *network) keepUtilized(n *node) {
+	if w.busy > 0 && w.now.Sub(n.gauged) >= core.UtilizedEvery {
+		n.gauged = w.now
+		n.machine.Step(w.now, core.Utilized{Busy: w.busy})
 	}
 }
 

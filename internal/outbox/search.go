@@ -13,14 +13,17 @@ import (
 // An offer goes straight to a member of its destination, so the source must first search for the members.
 //
 // A search belongs to a destination, however much mail waits for it. Only the coordinator's goes on through silence.
-// Another member asks once in its turn, by the leaders, and widens that question for one destination. So an outage
-// costs each turn one narrow packet for each dark section and one wide packet, and its end wakes no crowd.
+// Another member asks once in its turn, by the leaders, and then once more round them. So an outage costs each turn one
+// narrow packet for each dark section and about one of the widest in all, and its end wakes no crowd.
 
 const (
 	// A destination's members are asked for again once an errand has been stuck for staleAfter timeouts.
 	staleAfter = 4
 	// A search that goes on through silence is begun only this often.
 	relocateEvery = 15 * time.Second
+	// A hop costs the square of its width. So maxGuarded guarded questions cost about as much as one of the widest,
+	// and so do maxWidened of which only the first is guarded.
+	maxGuarded, maxWidened = 4, 10
 )
 
 // searches is what a node has lately done to find the members of destinations.
@@ -32,7 +35,7 @@ type searches struct {
 // search is that for one destination.
 type search struct {
 	waiting []*errand // to be offered when the members are found
-	// When the node last asked at all, asked with wide packets, and began a persistent search.
+	// When the node last asked at all, asked with guarded packets, and began a persistent search.
 	asked, widened, persisted time.Time
 	// When it last sent an offer by the relays, and when one of those was last greeted.
 	relayed, greeted time.Time
@@ -117,7 +120,7 @@ func (o *Outbox) search(e *errand, effort trust.Effort) {
 	}
 	if e.offered && o.mayWiden {
 		o.mayWiden = false
-		o.Env.Set(&o.widening, o.Env.Timeout(), func() { o.widenSearches(1) })
+		o.Env.Set(&o.widening, o.Env.Timeout(), o.widenSearches)
 	}
 	switch effort {
 	case trust.Narrow:
@@ -151,14 +154,46 @@ func (o *Outbox) found(s *search, relocated bool) {
 		}
 	}
 	if widened {
-		o.Env.Set(&o.widening, o.Env.Timeout(), func() { o.widenSearches(maxOffered) })
+		o.Env.Set(&o.widening, o.Env.Timeout(), o.guardSearches)
 	}
 }
 
-// widenSearches widens up to so many of the searches for the errands of this member's turn. Accepted mail comes first,
-// and then the destination that has gone longest without. A lone search is widened enough to pass any hostile third.
-func (o *Outbox) widenSearches(most int) {
-	var errands []*errand
+// widenSearches asks again for the destinations of this member's turn. One that lies behind a hostile leader looks just
+// like a dark one, so each that has accepted mail is asked for. A lone search is wide enough to pass any hostile third.
+func (o *Outbox) widenSearches() {
+	errands, sought := o.unwidened()
+	for i, e := range errands[:min(len(errands), maxWidened)] {
+		effort := trust.Wide
+		switch {
+		case i > 0 && !e.kept:
+			return
+		case sought == 1:
+			effort = trust.Widest
+		case i == 0 || sought <= maxGuarded:
+			effort = trust.Guarded
+		}
+		if e.kept {
+			o.Relay.Allow(e.stream.Recipient, int(effort))
+		}
+		o.search(e, effort)
+	}
+}
+
+// guardSearches asks for all the destinations of this member's turn with guarded packets, as far as the budget goes.
+func (o *Outbox) guardSearches() {
+	errands, sought := o.unwidened()
+	for _, e := range errands {
+		if sought == 1 {
+			o.search(e, trust.Widest)
+		} else {
+			o.search(e, trust.Guarded)
+		}
+	}
+}
+
+// unwidened returns an errand of this member's turn for each search that has not just had a guarded question, and how
+// many searches the turn has in all. Accepted mail comes first, and then the destination that has gone longest without.
+func (o *Outbox) unwidened() (errands []*errand, sought int) {
 	last := map[*errand]time.Time{}
 	for _, section := range slices.SortedFunc(maps.Keys(o.searches.bySection), address.Prefix.Compare) {
 		s := o.searches.bySection[section]
@@ -166,10 +201,7 @@ func (o *Outbox) widenSearches(most int) {
 			errands, last[e] = append(errands, e), s.widened
 		}
 	}
-	effort := trust.Guarded
-	if len(errands) == 1 {
-		effort = trust.Widest
-	}
+	sought = len(errands)
 	errands = slices.DeleteFunc(errands, func(e *errand) bool {
 		return o.Env.Now.Sub(last[e]) < staleAfter*o.Env.Timeout()
 	})
@@ -183,9 +215,7 @@ func (o *Outbox) widenSearches(most int) {
 		}
 		return 1
 	})
-	for _, e := range errands[:min(len(errands), most)] {
-		o.search(e, effort)
-	}
+	return errands, sought
 }
 
 // neediest returns an errand of this member's turn that waits for a search, an accepted one if there is any, or nil.

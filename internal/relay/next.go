@@ -24,8 +24,9 @@ var widths = [...]int{1, 3, 6, 11}
 // trail, and so get past a section that cannot vouch.
 const guardedWidth = 6
 
-// FirstGuarded is the first attempt of that width, and FirstWidest of the greatest.
+// FirstWide is the first attempt that goes wide, FirstGuarded the first of that width, and FirstWidest of the greatest.
 const (
+	FirstWide    = 1
 	FirstGuarded = 2
 	FirstWidest  = 3
 )

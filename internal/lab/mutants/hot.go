@@ -7,9 +7,13 @@ func darkBugs() []mutant {
 		"if !p.withheld {", "if true {",
 		inPackage("core", "OneOfferForEachDarkSection"), "turns cost",
 	}, {
-		"dark: a turn widens every search", "internal/outbox/search.go",
-		"o.widenSearches(1)", "o.widenSearches(9)",
+		"dark: every question of a turn is of the widest", "internal/outbox/search.go",
+		"case sought == 1:", "case sought > 0:",
 		inPackage("core", "OneOfferForEachDarkSection"), "turns cost",
+	}, {
+		"dark: a turn widens only one search", "internal/outbox/search.go",
+		"maxWidened = 4, 10", "maxWidened = 4, 1",
+		inPackage("core", "BehindAHostileLeader"), "the message took",
 	}, {
 		"dark: a lone search is no wider", "internal/outbox/search.go",
 		"effort = trust.Widest", "effort = trust.Guarded",
