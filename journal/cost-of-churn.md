@@ -19,7 +19,8 @@ start it again. It covers the merge of a section that has just 20 nodes, too.
 
 ## What `Fetched` carried
 
-The guess was that members fetch or check the same things many times. A count of each copy refuted it. This is one
+The guess was that members fetch or check the same things many times. A count of each copy refuted it, but for
+[newcomers](#newcomers). This is one
 leave from a section of 35, after 100 s of the stand-in's mail, on 140 real processes.
 
 | Who | Copies | `Fetch`es | Boxes fetched |
@@ -79,6 +80,33 @@ below 20 seats, but the odds of a hostile third are worked out for 20. Or nodes 
 offers, 0.6 to 4 s after the absorption. Requests for a place in the sibling are up to 400 frames a second.
 And all that the asker takes while its sibling copies its root is copied after the yield, while its mail waits. In the real
 run that was 20 s of mail, and the spans with a merge had a p99 of 5 to 10 s.
+
+## Newcomers
+
+Once a newcomer has adopted the root, it catches up with all 30 members at once. Each of
+those copies fetched the same new mail, and held up to 1,024 boxes and an answer of 1 MiB. Now one copy goes first.
+
+| In the run below | Messages fetched in one catching up | Largest node |
+|---|---|---|
+| All at once | 9,269 to 17,550 | 159 and 181 MiB; 95 at 7fd22b22 |
+| One first | 935 and 1,449 | 83 MiB |
+
+A member that restarts still copies all at once. Mail may wait for it, and a hostile first source would cost it seconds.
+
+## A run that still fails
+
+[This workload](cost-of-churn-busy.json) has two sections on four cores, each with seven times the stand-in's mail. Two
+nodes join, and half of one section leaves in 10 s. The cores are full from the first handovers on, and the merge has
+each of 30 members copy 9 MB. All 14,507 messages had receipts in every run, and were read once and in order.
+
+| Build | Late | Slowest |
+|---|---|---|
+| 7fd22b22, before all of this | 10 | 38 s |
+| All but the change for newcomers | 1 | 30.1 s |
+| The same, with profiles and debug logs | Some | 42 s |
+| With that change, on a host that stole up to three cores | 408 | 54 s |
+
+The host's load differed too much for these to rank the builds.
 
 ## Hostile leaders
 

@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/load"
 	"github.com/lanternet/lanternet/internal/peer"
@@ -180,5 +182,40 @@ func TestAfterAFailedLeaderOnlyTheNextThirdGatherReports(t *testing.T) {
 	w.turn(w.nodes[size-1], core.Leave{})
 	if w.run(10 * time.Second); w.status(w.nodes[0]).Ref == before || len(asked) > size/3+3 {
 		t.Errorf("%d members were sent reports, and the key is %v", len(asked), w.status(w.nodes[0]).Ref)
+	}
+}
+
+func TestAReserveThatCatchesUpFetchesEachMessageOnce(t *testing.T) {
+	t.Parallel()
+	for _, silent := range []bool{false, true} {
+		w := newNetwork(t, 0).warm()
+		var reserve *node
+		for range 2 { // the first takes the last seat
+			reserve = w.add(address.Address{})
+			w.startUnder(reserve, address.Address{}.Prefix(1))
+			w.run(time.Minute)
+		}
+		reserve.machine = nil
+		s := w.writer(0)
+		w.must("the mail", w.try(s.write(10, 1000)))
+		var first *node
+		fetched := 0
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			answer, ok := m.(*peer.Fetched)
+			if !ok || to != reserve.Key {
+				return true
+			}
+			for _, piece := range answer.Pieces {
+				fetched += len(piece.Messages)
+			}
+			first = cmp.Or(first, from)
+			return !silent || from != first
+		}
+		w.run(5 * time.Second)
+		w.start(reserve)
+		w.run(10 * time.Second)
+		if stage := w.status(reserve).Stage; stage != call.Reserve || !silent && fetched != 10 {
+			t.Errorf("its first source is silent: %v; it is %s, and fetched %d messages", silent, stage, fetched)
+		}
 	}
 }

@@ -53,7 +53,7 @@ func TestALiarInTheSiblingKeepsTheSideThatYieldsWaitingLittle(t *testing.T) {
 	for _, n := range w.ordinary("0")[:2] {
 		n.Leave()
 	}
-	if pause := w.longestPause(40 * time.Second); w.failed() || len(w.Sections()) > 1 || pause > 6*time.Second {
+	if pause := w.longestPause(40 * time.Second); w.failed() || len(w.Sections()) > 1 || pause > 4*time.Second {
 		t.Errorf("the pause was %v, there are %d sections, and the checks say %v", pause, len(w.Sections()), w.violation)
 	} else {
 		t.Log(pause)
