@@ -7,7 +7,7 @@ func (n *Node) tunnelled() bool { return n.w.packetPrice > 0 }
 
 // payForPackets has the node's host carry some packets, and then runs a function, which may be nil.
 //
-// One thread carries the packets of all the nodes, as on a virtual machine. It has a high priority, but on a busy core
+// For each core, one thread carries the packets of many nodes, as on a virtual machine. It has a high priority, but on a busy core
 // frames still queue before they reach a socket, where no node can see how long they have waited.
 func (n *Node) payForPackets(count int64, then func()) {
 	h, price := n.host, time.Duration(count)*n.w.packetPrice
@@ -17,7 +17,12 @@ func (n *Node) payForPackets(count int64, then func()) {
 		j.finish()
 		return
 	}
-	h.submit(&h.tunnel, j)
+	if h.tunnels == nil {
+		for range h.cores {
+			h.tunnels = append(h.tunnels, &thread{favoured: true})
+		}
+	}
+	h.submit(h.tunnels[n.index%len(h.tunnels)], j)
 }
 
 // throughTunnel delivers a frame that has reached the node's host, after it queued for some time on its sender's.
