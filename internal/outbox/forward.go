@@ -146,7 +146,8 @@ func (o *Outbox) abdicate() {
 // slow reports whether a client would take this node for silent before its messages could be accepted.
 func (o *Outbox) slow() bool {
 	_, serving := o.Atlas.Serving()
-	return !serving || o.Rounds.Stalled() || load.Stretch(o.Env.Lag()) > load.Timeout(0)/4
+	delay := load.Stretch(o.Env.Lag()) + o.Env.Gauge.Disk(o.Env.Now)
+	return !serving || o.Rounds.Stalled() || delay > load.Timeout(0)/4
 }
 
 // Forward takes a call that a member has passed on. It has checked the signatures, and this node will when their turn comes.
