@@ -44,3 +44,16 @@ Silent members can still block width 3 by luck, and all holders draw the same no
 - **Widening by lot, and sharing the census.** With ten honest holders, a saving of six times misses the 30 s about once in five (calculated).
 - **The widest question in every turn.** That costs about what the old searches did. It is still what one dead section costs each source that has mail for it.
 - **Relays that search for themselves,** as DNS resolvers do. That would bound the cost by relays and dark sections alone, and is the next thing to try.
+
+## A neighbour answers
+
+On 100 real machines a partition of 20 s still cost 28,000 frames of wide questions a second, and 10,000 ends of handshakes. Their price grows with the length of the path.
+A dark section's neighbours hold its census, which its key proves. So the last relay now answers, and the members offer their mail straight into the dark.
+A hostile relay could always give that answer, so nothing new rests on it.
+
+| One simulated run each: 3,000 nodes, 250 messages a second, an eighth cut off for 20 s | First 10 s | Next 10 s | 10 s after the healing |
+|---|---|---|---|
+| Frames of wide questions a second, before and after | 3,542, 1,881 | 12,773, 2,536 | 10,641, 4,083 |
+| Ends of handshakes a second | 2,298, 1,411 | 3,492, 1,650 | 3,916, 3,516 |
+
+A listing is doubted after 15 s, and an unchanged census does not renew it. So in a longer outage the wide questions return from each member's third turn, at the old rate.

@@ -85,6 +85,15 @@ func (r *Relay) way(closer []*atlas.Section, packet *peer.Packet) *atlas.Section
 	})
 }
 
+// endsInTheDark reports whether another node's narrow packet, which is no parcel, is for a neighbour that seems to be cut off.
+func (r *Relay) endsInTheDark(packet *peer.Packet) bool {
+	if packet.Attempt > 0 || packet.Lane > 0 || packet.Hops == 0 {
+		return false
+	}
+	next := r.closer(packet.To)[0]
+	return next != r.atlas.Own() && next.Prefix.Contains(packet.To) && r.leaders.Dark(next)
+}
+
 // lastHop returns the members of its destination to which a first attempt goes, and whether that is one of a crew.
 func (r *Relay) lastHop(destination *atlas.Section, packet *peer.Packet) (nodes []chain.Node, helper bool) {
 	if packet.Lane > 0 {

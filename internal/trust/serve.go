@@ -67,6 +67,25 @@ func (t *Trust) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 	})
 }
 
+// ListDark answers a search for the members of a neighbour that is cut off, and reports whether it could. The asker can
+// then offer its mail straight to those members, where it would otherwise search ever wider for as long as the outage lasts.
+func (t *Trust) ListDark(arrival *relay.Arrival) bool {
+	m, ok := peer.DecodeAs[*peer.Ask](arrival.Body)
+	if !ok || m.Address != arrival.To || !m.Census || m.Checkpoint {
+		return false
+	}
+	head := t.atlas.Head(m.Address)
+	if !t.atlas.Live(head.Key) || t.wantsTrail(m, head.Ref) || !t.atlas.Near(head.Ref, m.Known, atlas.MaxPushed) {
+		return false
+	}
+	m.Brief = false
+	tell, _ := t.tell(m, head)
+	if tell.Census != nil {
+		arrival.Answer(tell, nil)
+	}
+	return tell.Census != nil
+}
+
 // wantsTrail reports whether an asker can come to trust a key only by a trail.
 func (t *Trust) wantsTrail(ask *peer.Ask, key chain.Ref) bool {
 	return !ask.Checkpoint && atlas.Lacks(ask.Known, key) && !t.atlas.Follows(t.env.Now, key, ask.Known)
