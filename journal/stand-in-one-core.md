@@ -10,3 +10,4 @@ The simulator now has uneven machines and a queue for packets. With those it col
 4. Run 10 found 19 of 35 leaders on the two slowest machines, and an election that began only after time 0. Do they pass with that mended, and two minutes to warm up?
 5. One core now holds the quiet stretch, and not the waves. Do 25 machines of two cores pass, with room to climb?
 6. Two cores passed, on machines of which a third of some was stolen. What grows at 100 machines, where paths are longer, most destinations are strangers, and leaders keep no connection to them? One machine cannot hold 5,000 nodes.
+7. 100 machines passed. On one core, who sends the wide questions that keep an overload up, and does it drain now that fewer are needed?
