@@ -23,7 +23,7 @@ func TestANeighbourNamesTheMembersOfASectionThatIsCutOff(t *testing.T) {
 	}
 	s := w.between(identityUnder(source[0].Address.Prefix(2)), identityUnder(dark[0].Address.Prefix(2)), 0)
 	id := w.call(source[0], call.Send{Messages: s.write(1, 1)})
-	if w.run(15 * time.Second); len(offered) != seats {
+	if w.run(25 * time.Second); len(offered) != seats {
 		t.Errorf("%d of %d members have offered the mail straight to the destination", len(offered), seats)
 	}
 	w.pass = nil

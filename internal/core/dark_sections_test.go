@@ -36,9 +36,12 @@ func TestATurnCostsOneOfferForEachDarkSectionAndAboutOneWidestPacket(t *testing.
 	source, dark := w.nodes[:realSeats], w.nodes[5*realSeats:]
 	left := w.orphan(4, 5, 6, 7)
 	offers, widths := map[uint64]bool{}, map[uint64]int{}
+	dials := map[[2]quorum.PublicKey]bool{} // offers straight into the dark cost only those
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if packet, ok := m.(*peer.Packet); ok && slices.Contains(source, from) {
-			if isOffer(m) {
+			if isOffer(m) && among(dark, to) {
+				dials[[2]quorum.PublicKey{from.Key, to}] = true
+			} else if isOffer(m) {
 				offers[packet.Salt] = true
 			} else if packet.Attempt > 0 {
 				widths[packet.Salt]++
@@ -50,6 +53,9 @@ func TestATurnCostsOneOfferForEachDarkSectionAndAboutOneWidestPacket(t *testing.
 	copies := 0
 	for _, width := range widths {
 		copies += width * width
+	}
+	if len(dials) > 3*(realSeats-1) {
+		t.Errorf("the members dialled the dark sections %d times", len(dials))
 	}
 	if turns := realSeats - 1; len(offers) > 3*turns || copies > 11*11*turns {
 		t.Errorf("%d turns cost %d offers, and %d copies of wide packets at a hop", turns, len(offers), copies)
