@@ -11,3 +11,4 @@ The simulator now has uneven machines and a queue for packets. With those it col
 5. One core now holds the quiet stretch, and not the waves. Do 25 machines of two cores pass, with room to climb?
 6. Two cores passed, on machines of which a third of some was stolen. What grows at 100 machines, where paths are longer, most destinations are strangers, and leaders keep no connection to them? One machine cannot hold 5,000 nodes.
 7. 100 machines passed. On one core, who sends the wide questions that keep an overload up, and does it drain now that fewer are needed?
+8. Two thirds of them came from members that felt no lag on machines over 70% busy. Does one core drain if those count as lagging?

@@ -50,3 +50,15 @@ func TestTheSectionsWordLoadsACalmMemberButDoesNotMakeItSign(t *testing.T) {
 			g.Loaded(start), g.Lagging(start), g.Loaded(start.Add(attestedFor)))
 	}
 }
+
+func TestTheWordMakesAMemberLagOnlyOnACrowdedMachineAndNeverSign(t *testing.T) {
+	for _, busy := range []Utilization{crowded - 1, crowded} {
+		var g Gauge
+		g.Utilized(start, busy, 0)
+		before := g.Lagging(start)
+		g.Attested(start)
+		if before || g.Lagging(start) != (busy == crowded) || g.Attests(start) {
+			t.Errorf("at %d%%: lagging %v and then %v, would sign %v", busy, before, g.Lagging(start), g.Attests(start))
+		}
+	}
+}

@@ -191,14 +191,17 @@ func Timeout(lag time.Duration) time.Duration {
 // Attested notes that over a third of the members have signed that they were loaded, in a period from some time.
 func (g *Gauge) Attested(period time.Time) { g.attested = period }
 
-// Lagging reports whether this node's work, or its median voter's, has lately had to wait.
-func (g *Gauge) Lagging(now time.Time) bool { return g.Peak(now) > loaded }
+// Lagging reports whether this node's work, or its median voter's, has lately had to wait. A member that mostly sleeps
+// is run promptly until its machine is quite full, so on a crowded machine the section's word is enough.
+func (g *Gauge) Lagging(now time.Time) bool {
+	return g.Peak(now) > loaded || g.machine.Utilization >= crowded && now.Sub(g.attested) < attestedFor
+}
 
-// Attests reports whether the node should sign that it is loaded: it is Lagging, and not just from a pause.
+// Attests reports whether the node should sign that it is loaded: its work has had to wait, and not just from a pause.
 // The word slows clients for up to a minute, which would cost mail its 30 s after an outage on idle machines.
 func (g *Gauge) Attests(now time.Time) bool {
 	paused := !g.own.at.Before(g.resumed) && now.Sub(g.resumed) <= pauseFades
-	return g.Lagging(now) && (!paused || g.Read(now) > loaded)
+	return g.Peak(now) > loaded && (!paused || g.Read(now) > loaded)
 }
 
 // Loaded reports whether the node is Lagging, or the section has signed that it is busy. An answer is then more likely late than
