@@ -194,21 +194,25 @@ func (g *Gauge) Attested(period time.Time) { g.attested = period }
 // Lagging reports whether this node's work, or its median voter's, has lately had to wait. A member that mostly sleeps
 // is run promptly until its machine is quite full, so on a crowded machine the section's word is enough.
 func (g *Gauge) Lagging(now time.Time) bool {
-	return g.Peak(now) > loaded || g.machine.Utilization >= crowded && now.Sub(g.attested) < attestedFor
+	return g.waits(now) || g.machine.Utilization >= crowded && g.holdsWord(now)
 }
+
+func (g *Gauge) waits(now time.Time) bool { return g.Peak(now) > loaded }
+
+func (g *Gauge) holdsWord(now time.Time) bool { return now.Sub(g.attested) < attestedFor }
 
 // Attests reports whether the node should sign that it is loaded: its work has had to wait, and not just from a pause.
 // The word slows clients for up to a minute, which would cost mail its 30 s after an outage on idle machines.
 func (g *Gauge) Attests(now time.Time) bool {
 	paused := !g.own.at.Before(g.resumed) && now.Sub(g.resumed) <= pauseFades
-	return g.Peak(now) > loaded && (!paused || g.Read(now) > loaded)
+	return g.waits(now) && (!paused || g.Read(now) > loaded)
 }
 
 // Loaded reports whether the node is Lagging, or the section has signed that it is busy. An answer is then more likely late than
 // lost, though a member on a calm machine feels nothing. A hostile third and one honest member can give that word, so
 // nothing that accepted mail needs may go by it.
 func (g *Gauge) Loaded(now time.Time) bool {
-	return g.Lagging(now) || now.Sub(g.attested) < attestedFor
+	return g.Lagging(now) || g.holdsWord(now)
 }
 
 // Timeout is how long anything on the message path is waited for at present.
