@@ -119,6 +119,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [A hot section's crew](hot-section.md)
 - [The choice of hops](long-paths.md)
 - [The stand-in on 25 machines](stand-in-25.md)
+- [The stand-in on machines of one core, and on 100 of two](stand-in-one-core.md)
+- [Batches that follow utilization](utilization.md)
 - [A waiting client backs off on a signed word](busy-word.md)
 - [Attackers, and what they broke](attackers.md)
 - [The tiers of tests](test-tiers.md)

@@ -1,0 +1,78 @@
+# Batches that follow utilization, and what else a message costs
+
+**Decision.** A batch waits as long as a target for the receipt allows, and the target grows with the median voter's utilization. [The protocol](../docs/peer-protocol.md#5-flow-control) has the rule.
+It adds one input, one byte to a vote, a flag to a ping and a timestamp to a write. It adds no timer or kind of message. The lag stays, since a container's quota or a stalled process shows in nothing else.
+
+## The problem
+
+Rounds grew only with the lag, which is under 5 ms until a machine is about 85% full. So real machines ran one round for each message, and had no room for a handover.
+
+## Which signal
+
+| Signal | |
+|---|---|
+| A lower threshold for the lag | Waking an idle virtual core takes about as long as the mean wait on one that is half busy. Not built. |
+| A round's time beyond its best | Jitter on a long path is larger than that wait. Not built. |
+| The kernel's accounts of the allowed CPUs | Chosen. A read takes 80 µs on 32 cores, once in 2 s. |
+
+**A wrong guess:** work of low priority was counted as idle. The lab runs its nodes at low priority, so the first real run saw little of its own load. A volunteer would do the same.
+
+## What each step gained
+
+The simulator ran the stand-in's first minute on 25 uneven machines of 0.9 cores, at 350 µs a packet, with signatures and lists priced by hand as on real processes. Each is one run, and the time of a collapse varies much.
+Its tunnel then had no priority, which is harsher than real machines proved to be.
+
+| Each on top of the last | Rounds a second at 150 messages | Checks a second then | Outcome |
+|---|---|---|---|
+| None | 183, as it collapsed | 56,290 | Collapsed at 20 s |
+| A target of 800 ms when CPU is scarce | 101 | 30,890 | Collapsed at 40 s |
+| One more try before a list, and spares as signers | 102 | 18,704 | Collapsed at 30 s |
+| A frame's delay on its way counts as lag on a full machine | 104 | 18,462 | 8,600 frames a second at the full rate, and no mail late through all the faults |
+
+On real machines of one core, rounds fell from 310 a second to 122, and frames for a message from 51 to 30. With 800 ms the quiet p99 was over 1 s on poor machines of two cores, so the target is 680 ms, and more only beyond 45%.
+
+**The timestamps were taken out, and put back.** On real machines only one frame in 300 was held up unseen for 150 ms, and only at machines whose lag was high anyway. One real run without them held as well as any.
+But the simulator collapses without them, to 7 receipts a second, once packets alone fill one machine. They count only from 85%, since a fellow can feign a delay. A median over all fellows would need no such limit, but after an outage every connection delivers old frames at once.
+
+## The certificate under jitter
+
+A list costs each member of each far section about 20 checks, or some 17 ms for one message's certificate (calculated). That is more than a round, and is how a few slow machines filled all the others.
+
+| Option | |
+|---|---|
+| A list after a short grace | Kept while there is CPU to spare, since it is the fastest. |
+| One more round without the straggler, shared with the next batch | Chosen while CPU is scarce. On real machines 99% of quiet rounds are joint, where aae01a19 had half. |
+| Plain lists always | About 1,200 checks for a message in place of 120 (calculated). |
+| A joint signature that names its absentees' commitments | It needs a proof that nobody has published, and a new format. Not built. |
+| BLS, which needs no fixed signers | A pairing takes over a millisecond, and 60 members check a certificate for each message. Not built. |
+
+## Smaller savings
+
+These are shares of a node's CPU in profiles of 100 and 200 real nodes, before and after. The second had more readers, so they are rough. None was timed by itself.
+
+| | Before | After |
+|---|---|---|
+| Reads of the store, with a filter of boxes in front | 6.6% | 1.3% |
+| Masks of shares, from SHA-256 with no reduction | 3.7% | 1.2% |
+| Ranks in releases, checked in the frame's batch with acknowledgements | 1.8% | Under 0.8% |
+
+A proposal is also vetted once and not twice, a box's name is hashed once, and an idle node looks at its disk every 10 s and not every 2.
+
+**Not built:** inbox voters still check the sender's signature. A hash of it could ride as a sibling in the batch's tree, with no new format, and save about 1 ms. But a captured source could then store letters that stop their readers.
+
+## What stands between this and the targets
+
+[The figures](../docs/performance.md) miss the targets for `steady.json`: 0.5 of aae01a19's CPU, 50 frames, a p99 of 500 ms, and 0.4 of its clients' CPU. With CPU to spare a message still has a round to itself, and the profile is flat.
+
+| Share of 31 ms | |
+|---|---|
+| Checking 135 signatures | 20% |
+| Nonces, shares and plain votes | 12% |
+| System calls | 13% |
+| Allocation and collection | 12% |
+| Applying updates to boxes | 9% |
+| The scheduler | 7% |
+| Decoding frames | 4% |
+
+The rows overlap a little. Each member wakes with cold caches for a few hundred microseconds of work, so halving the frames saved far less than half.
+Shares without plain votes would save 2%, and were not built. Half needs fewer rounds, which costs p99, or fewer members that check each message. The clients' CPU was not worked on.
