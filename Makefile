@@ -50,7 +50,7 @@ $(PYTHON_TOOLS)/bin/mypy:
 
 # These packages fill every core, and their results do not depend on the time that they take.
 # So they get only the CPU that the other stages leave, whose tests do run against a real clock.
-SIMULATED := ./internal/lab/sim ./internal/core ./model
+SIMULATED := ./internal/lab/sim ./internal/protocol/core ./model
 LIVE := ./internal/livetest/...
 
 simulated:
@@ -64,7 +64,7 @@ unit:
 	@all=$$(go list ./...) && go test -timeout 30m $$(echo "$$all" | grep -vxF "$$(go list $(SIMULATED) $(LIVE))")
 
 # The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
-CONCURRENT := ./client ./quorum $(addprefix ./internal/,admin api/... checkpoint doctor gateway genesis localnet node quota rawio store transport web lab/dedup lab/process)
+CONCURRENT := ./client ./quorum $(addprefix ./internal/,$(addprefix daemon/,admin api/... node rawio store transport) protocol/quota checkpoint doctor gateway genesis localnet web lab/dedup lab/process)
 
 race: ## Run the tests of concurrent code under the race detector, which needs a C compiler
 	go test -race -timeout 30m $(CONCURRENT)
@@ -93,7 +93,7 @@ closing: ## Keep two small sections full for 90 simulated days (half an hour)
 
 campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about 16 hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000
-	go test -v ./internal/core -long
+	go test -v ./internal/protocol/core -long
 	go test -v -timeout 2h ./internal/lab/sim -long
 
 mutants: ## Plant bugs one at a time, and demand that the tests catch each; ONLY=name picks some
@@ -151,7 +151,7 @@ fuzz: ## Run every fuzz target for FUZZTIME, and the random attacker of the mess
 			go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x $$package || exit 1; \
 		done; \
 	done
-	go test -timeout 0 -run WellSignedSchemes ./internal/core -schemer-seeds $(SCHEMES)
+	go test -timeout 0 -run WellSignedSchemes ./internal/protocol/core -schemer-seeds $(SCHEMES)
 
 bench: ## Run the Go benchmarks
 	go test -run '^$$' -bench . ./...
@@ -159,7 +159,7 @@ bench: ## Run the Go benchmarks
 vectors: ## Write testdata/vectors again, after a deliberate change to the protocol
 	go test ./internal/vectors -update
 
-generate: ## Write internal/api/pb again, after a change to proto/
+generate: ## Write internal/daemon/api/pb again, after a change to proto/
 	GOBIN=$(CURDIR)/bin go install github.com/bufbuild/buf/cmd/buf@$(BUF_VERSION)
 	GOBIN=$(CURDIR)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go connectrpc.com/connect/cmd/protoc-gen-connect-go
 	cd proto && export PATH="$(CURDIR)/bin:$$PATH" && buf lint && buf generate

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )

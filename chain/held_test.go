@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
-	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
 // mustGetOnlyNew restarts a verifier, has it catch up with a key, and fails if it is sent a link that it holds.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
 // counted is an archive that counts its reads.

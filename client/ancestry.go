@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 // Ancestry has the client's verifier hold every link from the network's first key to a section's newest. Even with Config.Walk it

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api/mux"
-	"github.com/lanternet/lanternet/internal/api/remote"
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/daemon/api/mux"
+	"github.com/lanternet/lanternet/internal/daemon/api/remote"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 // forwarderTurn is for how long one node forwards a member's calls. It may be hostile, and drop them all.

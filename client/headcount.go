@@ -10,8 +10,8 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api/remote"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/daemon/api/remote"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // countTime is how long a member has to answer before it counts as down.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // Two of seven members lie, and a third is away and loses the questions that it was asked. The others answer nothing

@@ -21,8 +21,8 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/api/convert"
-	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/daemon/api/convert"
+	"github.com/lanternet/lanternet/internal/daemon/api/pb"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )

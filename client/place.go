@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 // resumeStream tries to go on in the stream to a recipient that the directory's last client has given up.

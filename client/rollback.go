@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
 

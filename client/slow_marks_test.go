@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // The members are far behind, each further than the last. To ask them again would put them further behind still.

@@ -22,7 +22,7 @@ func goList(t *testing.T, args ...string) []string {
 
 func TestTheClientPullsInNoServer(t *testing.T) {
 	for _, imported := range goList(t, "-deps", ".") {
-		for _, part := range []string{"/internal/api", "/internal/core", "/internal/quota", "/internal/store", "/connect", "/pebble/v2"} {
+		for _, part := range []string{"/internal/daemon/api", "/internal/protocol/core", "/internal/protocol/quota", "/internal/daemon/store", "/connect", "/pebble/v2"} {
 			if strings.HasSuffix(imported, part) {
 				t.Errorf("it imports %s", imported)
 			}

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
 

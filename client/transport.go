@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api/mux"
-	"github.com/lanternet/lanternet/internal/api/remote"
-	"github.com/lanternet/lanternet/internal/inward"
+	"github.com/lanternet/lanternet/internal/daemon/api/mux"
+	"github.com/lanternet/lanternet/internal/daemon/api/remote"
+	"github.com/lanternet/lanternet/internal/daemon/inward"
 	"github.com/lanternet/lanternet/quorum"
 )
 

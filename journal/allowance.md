@@ -27,7 +27,7 @@ Only the last was built; the others were rejected by argument.
 - **A limit for each sender.** Identities are free.
 - **Count only a member's own clients.** A refused client goes to the next, so a partition would leave 30 allowances to deliver in 30 s.
 - **One pool at the voters, with a share for each.** Fill it at all members but one, and that one's rounds are declined for no fault of its own.
-- **Charge each outbox to whoever last added to it** (`internal/allowance`).
+- **Charge each outbox to whoever last added to it** (`internal/protocol/allowance`).
 
 It has four rules.
 

@@ -52,7 +52,7 @@ Those senders were 4,000 lasting ones. One-off senders were not tried here.
 
 ## The 30 s
 
-250 drawn seeds with hostile leaders passed just after step 5. **A review then broke the promise with seven scripts,** which are in `internal/core/deadline*_test.go` and `internal/relay/widest_test.go`.
+250 drawn seeds with hostile leaders passed just after step 5. **A review then broke the promise with seven scripts,** which are in `internal/protocol/core/deadline*_test.go` and `internal/protocol/relay/widest_test.go`.
 
 - Mail whose coordinator had restarted had no owner: 28 of 40 were missing after five minutes. That is probably the gap that the earlier prototype had.
 - A third and one slightly loaded honest member can sign the word. It doubled the timeout, and so the lap.

@@ -2,7 +2,7 @@
 
 The decision holds. The sending policy that was ported, with its inquiries, has since given way to [flow control](flow-control.md).
 
-**Decision.** All that the Go client decides is in `internal/clientcore`: a machine that does no I/O, reads no clock and
+**Decision.** All that the Go client decides is in `internal/protocol/clientcore`: a machine that does no I/O, reads no clock and
 starts no goroutine. Package `client` gives it sockets, a file and the clock. The simulator gives it simulated ones, and
 charges its work to a host. The simulator's own sender and reader are gone. The policy was ported as it was, with the
 habits that make overload last, so that its replacement can be measured against it.

@@ -26,7 +26,7 @@ At 312 a second (`speed/sections/partition.json`), 7fd22b22 and 72519589 had 15,
 
 Each member still has a turn at every kind of mail in each lap. For a lone destination it now sends the widest question after 2.5 s at most, where it took 6.
 With several it at first sent one of width 6, and widened the rest if that succeeded. **That broke the 30 s.** A live destination behind a leader that drops narrow packets looks like a dark one, so few holders picked it.
-The table has the seconds that its accepted mail took, with a third of both sections hostile, in one run each of `internal/core`.
+The table has the seconds that its accepted mail took, with a third of both sections hostile, in one run each of `internal/protocol/core`.
 
 | Dark sections | 7fd22b22 | One wide question in a turn | Up to ten |
 |---|---|---|---|

@@ -51,7 +51,7 @@ and retries take the destinations in turn.
 
 ## Measured
 
-In `internal/core/flood_test.go`, with two sections of 4, disks of 16 MiB and messages of 16 KiB. Each rule has a planted bug in `make mutants ONLY=floods`.
+In `internal/protocol/core/flood_test.go`, with two sections of 4, disks of 16 MiB and messages of 16 KiB. Each rule has a planted bug in `make mutants ONLY=floods`.
 
 | Attack | A node of the flooded section holds | A sender that wrote before |
 |---|---|---|
@@ -74,7 +74,7 @@ under each of four kinds of stuffer the longest wait to be accepted is 1.4 to 2.
 | A captured source certifies runs, and shows all of each but the first message. | The rest was stored in no box, and so was charged to nobody and never deleted: 20 MiB on a disk of 16. | Nothing of a run is stored until it reaches the inbox's head. |
 | A flood that is kept for an hour goes on until one message is turned away. | It never expired. | [Nothing expires](retention.md). |
 
-The first two are in `client/mailbox_test.go`, and the others in `internal/core/room_test.go`.
+The first two are in `client/mailbox_test.go`, and the others in `internal/protocol/core/room_test.go`.
 
 ## Left
 

@@ -1,7 +1,7 @@
 # Forwarding a client's calls
 
 **Decision.** Any node passes a client's calls on to any member, through that member's peer port and without reading them. The member charges them to the forwarder's address, and divides that by the client's.
-It signs the answers that are otherwise its bare word. It still holds. [api.md](../docs/api.md#through-another-node) specifies it, and the code is `internal/api/forward.go` and `forwarded.go`.
+It signs the answers that are otherwise its bare word. It still holds. [api.md](../docs/api.md#through-another-node) specifies it, and the code is `internal/daemon/api/forward.go` and `forwarded.go`.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Modelling the handover
 
 **Decision.** The handover is searched in full with an ideal agreement, and the same model is then played in seeded games
-with `internal/agreement` in that place. Evidence, its expiry and the table of keys are part of the state.
+with `internal/protocol/agreement` in that place. Evidence, its expiry and the table of keys are part of the state.
 [model/README.md](../model/README.md) has the claims, the sizes and the planted flaws. This holds.
 
 ## The problem

@@ -22,7 +22,7 @@ Only the last was built; the others were rejected by argument.
 | Each member watches a few fixed others | A third may hold all the seats that watch one, and the gauge would have too few to take a median of. |
 | A collector gathers signed beats and hands them round | Two frames, but 30 signatures for each node to check, and a way round a hostile collector is still needed. |
 | A gauge of the last nine members heard | A hostile third would be most of those one time in ten (calculated). |
-| **Probe one fellow every 5 s, and more only when an answer gives cause** | Chosen (`internal/membership/watch.go`). The probing in turn is SWIM's idea. |
+| **Probe one fellow every 5 s, and more only when an answer gives cause** | Chosen (`internal/protocol/membership/watch.go`). The probing in turn is SWIM's idea. |
 
 - **Each node goes round its section in an order of its own**, so each is probed by somebody about every 5 s. A lap of 30 takes 150 s, which keeps the connections open.
 - **Whoever gets no answer twice tells the members**, and they probe for themselves. Every later probe repeats who is missing, so a liar cannot keep the alarm from some by telling the rest.

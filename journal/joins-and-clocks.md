@@ -42,7 +42,7 @@ but a notice must outlive keys: one that forces a merge has to cost its author a
 
 ## One rule for when to hand over
 
-There were four waits: `pause`, `rest`, `respite` and `mustEvict`. `internal/membership/schedule.go` now ranks the section's need, and turns that into a time.
+There were four waits: `pause`, `rest`, `respite` and `mustEvict`. `internal/protocol/membership/schedule.go` now ranks the section's need, and turns that into a time.
 
 | Need | Waits |
 |---|---|

@@ -86,7 +86,7 @@ These follow from the code. None was run.
 
 ## What a review broke
 
-Someone who wrote none of this attacked it. Each of these has a test in `internal/core/throttle_test.go`, and a planted bug.
+Someone who wrote none of this attacked it. Each of these has a test in `internal/protocol/core/throttle_test.go`, and a planted bug.
 
 - **Forks stopped a handover.** A third gave each member 768 forks of its own, and the section was still sealed when we gave up, four minutes later. Each round fetched their evidence from its leader again, and that took longer than a round.
   Evidence that an earlier copy has checked now counts, as it already did for certificates. Forks also weighed nothing in the throttle.

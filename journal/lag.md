@@ -34,7 +34,7 @@ everyone of a late receipt, evictions, the agreement's timeouts, and the client'
 | Ping some members before acting | Not built: 14 frames each time, just when there are too many. |
 | **The median member's lateness** | Votes are timed anyway, and heartbeats got a timestamp. Each is compared with that member's best, so clocks need not agree. Heartbeats have since become [probes](heartbeats.md), timed there and back. |
 
-It costs no packet, every node has it, and a third of the members can neither raise it nor hide it (`internal/load`). On a machine
+It costs no packet, every node has it, and a third of the members can neither raise it nor hide it (`internal/protocol/load`). On a machine
 that was 40% busy it read 1 to 4 ms. Within seconds of the cores filling it read 40 to 150 ms, and later seconds.
 
 ## What goes by it

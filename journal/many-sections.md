@@ -3,7 +3,7 @@
 **Decision.** Work that grows with the number of sections is done in short steps, and its results are remembered for as long as they hold. Every section's newest key stays in memory.
 [Following links](following.md) is the other half of this.
 
-The figures are single runs on a busy machine, by `go test ./internal/table -run '^$' -bench 'Growth|Walk$' -benchtime 1x`, unless they say otherwise.
+The figures are single runs on a busy machine, by `go test ./internal/protocol/table -run '^$' -bench 'Growth|Walk$' -benchtime 1x`, unless they say otherwise.
 
 ## What grew
 

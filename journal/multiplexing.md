@@ -1,7 +1,7 @@
 # One connection for all of a client's calls
 
 **Decision.** The Go client upgrades one HTTP/1.1 connection to each node that it uses, and sends all its calls over it as frames. Plain Connect calls stay for `curl`, browsers and operators' tools.
-A node that has no room for another call stops reading. It still holds. [api.md](../docs/api.md#one-connection-for-all-calls) specifies it, and the code is `internal/api/mux` and `internal/api/multiplex.go`.
+A node that has no room for another call stops reading. It still holds. [api.md](../docs/api.md#one-connection-for-all-calls) specifies it, and the code is `internal/daemon/api/mux` and `internal/daemon/api/multiplex.go`.
 
 It takes 16.5 packets for a message where there were 38.7, and a fifth less of the client's CPU. **It saves a node no CPU that we can measure**, and we had hoped for 6 packets.
 

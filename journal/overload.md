@@ -30,7 +30,7 @@ Only the last was built; the others were rejected by argument.
   so messages are still accepted and held through one.
 
 That signal drives a window like TCP's on the errands that a node carries, first attempts, retries and takeovers alike
-(`internal/delivery/throttle.go`). With no room, the entrance refuses. Under strain, retries go no wider.
+(`internal/protocol/delivery/throttle.go`). With no room, the entrance refuses. Under strain, retries go no wider.
 
 ## Measured
 
@@ -89,9 +89,9 @@ The burst here is 300 a second for 20 s, on 4 cores. Each row is one run on a bu
 | The section's median lag in place of that window, with little refused | 72 s | | 5,328 | 6,053 | 4,108 |
 | **That, and an intake for the whole section** | 36 s | 6.0 s | 19 | 348 | 9,550 |
 
-- **The client has one queue** (`internal/clientcore/send_queue.go`). Each refused stream used to ask by itself, so the asking grew with the backlog, and it fell on the busiest member.
+- **The client has one queue** (`internal/protocol/clientcore/send_queue.go`). Each refused stream used to ask by itself, so the asking grew with the backlog, and it fell on the busiest member.
   Now refusals space all of a client's calls, up to 2 s apart, and its oldest message goes first. Between clients it is still chance.
-- **The intake** (`internal/delivery/intake.go`). A limit for each member is no limit, since a refused client goes to the next. While the lag says congested, a section
+- **The intake** (`internal/protocol/delivery/intake.go`). A limit for each member is no limit, since a refused client goes to the next. While the lag says congested, a section
   takes a stream only if fewer wait than it clears in 2 s, and only at a member that already carries a share. The window on round times was dropped, to have one signal of congestion and not two.
 - **Congestion is slow to end.** 200 nodes on 3 cores, with a burst, a kill and a wave of churn, still collapsed: as work piled on a few nodes the median lag fell
   to about the threshold, and there followed 198,000 wide packets, and up to 750 detours a second. Now it lasts until the lag is a quarter of that. Meanwhile a member takes over one stream

@@ -11,7 +11,7 @@ None of them took part in the protocol correctly while steering it, and that is 
 
 ## What was closed
 
-The tests are in `internal/core/path_test.go` unless another package is named, and `make mutants ONLY=attack:` undoes most of the fixes.
+The tests are in `internal/protocol/core/path_test.go` unless another package is named, and `make mutants ONLY=attack:` undoes most of the fixes.
 The figures are simulated time in sections of four, and all but the tenth and eleventh are without delays.
 
 | | Who | What it does | Before | The fix | Why the tests missed it |
@@ -19,9 +19,9 @@ The figures are simulated time in sections of four, and all but the tenth and el
 | 1 | A destination's leader | Every offer is passed to it, so it knows the token, and uses up the parcel's four greetings. | No mail reached the section, in two minutes of retries. | The member that was offered the parcel has greetings of its own. | Bad leaders only dropped parcels. |
 | 2 | A member | Forwards unsigned first messages to each of the others, which counted them against their ration of new streams before checking them. | Every member refused every new stream. | Streams are rationed only where their clients call. A member can open any number by proposing them anyway. | The ration was tested from clients only. |
 | 3 | A member | Gives just enough voters a rival or a later receipt for a stream that it forwards, and withholds its own vote. | Each such stream held the window for 8 s, and honest mail waited up to 19.5 s. Revealing the forks one by one spoilt the same batch again every 2 s. | A voter shows what it objects with, which ends the round at once. The rest go again in halves, and lone items no longer hold back new rounds. | The stuffer's streams were only ever taken over, in rounds of their own. Nothing could forward them. |
-| 4 | A stranger | Sends a TCP segment ahead of the one before it, whose timestamp then makes it seem to have waited. | On a real socket a hold of 300 ms counted in full. A hundred such frames set a node's lag to 499 ms. | The wait is cut to the time since bytes last came in order (`internal/rawio`). | It was [written down as a limit](waiting.md), and nothing enforced it. |
+| 4 | A stranger | Sends a TCP segment ahead of the one before it, whose timestamp then makes it seem to have waited. | On a real socket a hold of 300 ms counted in full. A hundred such frames set a node's lag to 499 ms. | The wait is cut to the time since bytes last came in order (`internal/daemon/rawio`). | It was [written down as a limit](waiting.md), and nothing enforced it. |
 | 5 | Two strangers | Send tiny parcels with the longest path, which the cache kept and did not count. | The cache of 16 MiB held 126. | The path counts. | No test weighed the heap. |
-| 6 | A stranger | Names as a parcel's source an endpoint that never answers, under any key. | With the dials used up, a node dialled nobody. One false endpoint hid a key's real one. Busy connections that it had dialled had no bound. | The oldest dial gives way, each endpoint is dialled by itself, and dialled strangers are bounded like inbound ones (`internal/transport`). | Until now only probes went to endpoints that strangers chose. |
+| 6 | A stranger | Names as a parcel's source an endpoint that never answers, under any key. | With the dials used up, a node dialled nobody. One false endpoint hid a key's real one. Busy connections that it had dialled had no bound. | The oldest dial gives way, each endpoint is dialled by itself, and dialled strangers are bounded like inbound ones (`internal/daemon/transport`). | Until now only probes went to endpoints that strangers chose. |
 | 7 | A leader at either end | Keeps back a run's receipt, and gives out one for each message in turn, each just before the timeout. | 100 messages took 90 s with no offer, and kept their source's window shut. At the source the same put off the turns for 52 s. | Only a receipt for all that was awaited is progress. | Every receipt in a test was for a whole parcel. |
 | 8 | A member | Shows the leader a certificate, and then forwards a poisoned run of the same stream to a dark section. | The errand stayed in the window with no timer, so the leader took no more mail. | An errand with no timer is left to the turns. | Certificates came only from a node's own rounds, or while it followed. |
 | 9 | A sender and a member | Fork a run that is too long to go direct, after its parcel was lost. | It could never be offered, and kept the breaker open for a healthy section. | Such a run no longer counts. | Forks were tested with short runs. |
@@ -63,7 +63,7 @@ A read that leaves newer bytes in the socket now seems to have waited less than 
 ## Attacks on credit
 
 [Credit](../docs/peer-protocol.md#5-flow-control) was tuned on overloads in which every client has the same IP address. The leader's queue is then first come, first served, and nobody can be unfair to anyone.
-Most of these holes appear as soon as there are two addresses. The tests are in `internal/core/credit_test.go` unless another package is named.
+Most of these holes appear as soon as there are two addresses. The tests are in `internal/protocol/core/credit_test.go` unless another package is named.
 "Full" machines have a fixed lag of 120 ms, at which a section admits 12 messages or one long run in 4.6 s. That is the worst case, so compare the times with each other and not with real ones.
 
 | | Who | What it does | Before | The fix |
@@ -72,8 +72,8 @@ Most of these holes appear as soon as there are two addresses. The tests are in 
 | 14 | A client | Does the same for a section whose breaker is open, and that then returns. | 141 s. | Likewise. |
 | 15 | A client | Calls in the same turn in which credit is freed. | It took the credit 20 times in 20, ahead of a call that was held. | Held calls go first. |
 | 16 | A client | Sends 256 copies of a stream's second message, and then the first, which the leader returns. | The calm member served them all, and barred its honest leader at once for the copies. | A send that only goes along with another is not held against the leader. |
-| 17 | A member | Makes up addresses until the queue forgets them, and the members' turns with them. | In the queue alone, 50 of its streams went ahead of another member's (`internal/delivery`). Whether real frames can do that fast enough was not tried. | Members are forgotten separately. |
-| 18 | Nobody | A load ends, and the next round comes a minute later. | The waits of the two rounds before still counted, so the idle section was busy again, and a batch waited 2.3 s (`internal/load`). | They fade like the other readings. |
+| 17 | A member | Makes up addresses until the queue forgets them, and the members' turns with them. | In the queue alone, 50 of its streams went ahead of another member's (`internal/protocol/delivery`). Whether real frames can do that fast enough was not tried. | Members are forgotten separately. |
+| 18 | Nobody | A load ends, and the next round comes a minute later. | The waits of the two rounds before still counted, so the idle section was busy again, and a batch waited 2.3 s (`internal/protocol/load`). | They fade like the other readings. |
 
 With 13 to 16 closed, the simulator's `collapse-flat.json` on two cores delivers 275 messages a second between 50 and 100 s, where it delivered 284. That is one seed.
 
@@ -82,7 +82,7 @@ Reading the code found nothing in the detours or in the parcels that have no roo
 
 ### What credit leaves open
 
-The first three and the fifth were [closed soon afterwards](flow-control.md#credit), and their tests are in `internal/core/deposal_test.go`. "Now" below is b86af26.
+The first three and the fifth were [closed soon afterwards](flow-control.md#credit), and their tests are in `internal/protocol/core/deposal_test.go`. "Now" below is b86af26.
 Each of these was shown by a test, and all but the last were also run on the commit before credit.
 
 | Who | What it does | Before credit | Now |

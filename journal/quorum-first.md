@@ -60,7 +60,7 @@ for 15 s, one each. The last three also hold proposals, as below.
 | And wait 150 ms | 575 | 776 | 67 | 22 |
 
 **Holding is free.** A round ends when the farthest of its quorum answers, so a near member's vote only waits at the coordinator. Its proposal can wait
-instead, and the next may join it in one packet and one sync (`internal/round/post.go`). We had calculated a saving of a quarter, and got an eighth.
+instead, and the next may join it in one packet and one sync (`internal/protocol/round/post.go`). We had calculated a saving of a quarter, and got an eighth.
 The first measurement showed only 7%, because the simulator's applications still picked a near member at random, unlike the real client.
 With one leader for a section it saves less. In a simulated minute of `steady.json` without churn, a message takes 47.2 frames for 50.2, 17.0 syncs for 18.2, and 25.7 ms of CPU for 26.2, at the same p99.
 

@@ -4,7 +4,7 @@
 
 **Decision.** Whatever a client or a stranger makes a node hold or do is charged to its IP address. Memory comes from pools in which the largest
 holder makes room. Work is counted from a list of prices and shared as in fair queueing, and a host that has had too much is made to wait, not refused.
-New mail is free, since the entrance governs it. The code is `internal/quota`, and the limits are in [api.md](../docs/api.md#10-limits).
+New mail is free, since the entrance governs it. The code is `internal/protocol/quota`, and the limits are in [api.md](../docs/api.md#10-limits).
 
 ## The problem, and how we knew
 
@@ -112,7 +112,7 @@ We set the slowest receipt of each half second beside the CPU that the attacked 
 | Cause | Evidence | What was done |
 |---|---|---|
 | The attacker's own process takes the cores that the nodes need. | `connections` gave a p99 of 239 ms, and 28 to 36 with the attacker at the lowest priority. | Nothing, since a real attacker is elsewhere. |
-| A loop that accepts a flood never blocks, and Go then looks at the other sockets only every 10 ms. | Receipts were slow exactly while connections came. Accepting and closing was 62% of the node's CPU. | The loop now [waits for the poller](../internal/rawio/flood.go) after every 16 connections from hosts in debt. A trial that did so after each gave 19 and 22 ms, against 15 and 20 in peace. |
+| A loop that accepts a flood never blocks, and Go then looks at the other sockets only every 10 ms. | Receipts were slow exactly while connections came. Accepting and closing was 62% of the node's CPU. | The loop now [waits for the poller](../internal/daemon/rawio/flood.go) after every 16 connections from hosts in debt. A trial that did so after each gave 19 and 22 ms, against 15 and 20 in peace. |
 | A frame of 8 MiB is read whole before it is dropped, and each host may send one at once. | One stall of 100 to 130 ms as `large-frames` begins. | Nothing. Yielding between its pieces did not help, and only the protocol knows who is a stranger. |
 | Refused calls cost more than their price. | `idle-reads` takes a fifth of each node where a tenth is meant, and gave 44 ms against 14. | Nothing yet. |
 | A flood at all 25 members needs one to two cores more for the nodes alone. | Their medians rise too, below. | Nothing. |

@@ -2,7 +2,7 @@
 
 **Decision.** Any node, in any state, serves the mail that it holds to a reader that asks to *salvage* it, and claims nothing about it. Each letter says whether its
 section proves it, or only its sender. Programs get the second kind only if they ask for it, and `lanternet recv` showed it to a person with a mark. It is never
-acknowledged. The code is `salvage.go` in `internal/clientcore` and in `internal/delivery`, and the rules are in [api.md](../docs/api.md#salvage).
+acknowledged. The code is `salvage.go` in `internal/protocol/clientcore` and in `internal/protocol/delivery`, and the rules are in [api.md](../docs/api.md#salvage).
 **Since changed:** `recv` too salvages only with `--salvage` ([K16](bugs/K16.md)).
 
 ## The problem, and how we knew

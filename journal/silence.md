@@ -29,11 +29,11 @@ Only the last was built; the others were rejected by argument.
 | A stricter ping | It would beat our own attacker and no other. |
 | **When something is late, ask a question that costs next to nothing** | Chosen, for relays and for clients. |
 
-**Relays chase** (`internal/relay/chase.go`). When an answer takes half as long again as usual, the origin asks its next hop whether it has the packet,
+**Relays chase** (`internal/protocol/relay/chase.go`). When an answer takes half as long again as usual, the origin asks its next hop whether it has the packet,
 and each relay passes the question on. One that hears nothing within two measured round trips sends the packet another way, still chased. After one such
 find a node asks each of its other hops once, without waiting. If instead the question reaches the destination, the parcel is only slow, and its retry waits 3 s more.
 
-**Clients inquire** (`internal/clientcore/send_inquiry.go`). When an acceptance is late, the client asks a few near members whether they have heard of the message. If one has,
+**Clients inquire** (`internal/protocol/clientcore/send_inquiry.go`). When an acceptance is late, the client asks a few near members whether they have heard of the message. If one has,
 it waits longer than it used to. If none has, it goes to the best of those that answered, which cannot be silent, however many before it were.
 
 ## Measured

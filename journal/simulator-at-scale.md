@@ -18,7 +18,7 @@ Every collapse had been found on real machines, because computing was free in th
 A node with input queues for one of its host's cores, and goes on gathering input meanwhile, so load buys batching as it does on real machines. The turn is computed when it gets the
 core, and its frames leave once the core has spent the price. Nodes take turns in slices of 3 ms, [as under Linux](cost-model.md#sharing-a-core), or one stale node's walk of 400 links would stop 49 others.
 
-What waits between two nodes is bounded by the daemon's own constants (`internal/core/queues.go`). A receiver stops reading from a peer that has had its share of a turn. What it leaves unread counts
+What waits between two nodes is bounded by the daemon's own constants (`internal/protocol/core/queues.go`). A receiver stops reading from a peer that has had its share of a turn. What it leaves unread counts
 against the sender's queue, which drops frames when it is full, and a connection that makes no progress for 30 s breaks. Bandwidth, the sockets' own buffers, and the limits on connections and
 handshakes are left out. So is the wait of a handshake for a core: it is charged to the next turn.
 

@@ -10,10 +10,10 @@ target load they come one at a time, to a process that was asleep. The design's 
 
 ## Both were built
 
-- **Pebble alone** (`internal/store` as of 6b4e56c). Turns are committed without a sync, and an empty synced batch makes them durable.
+- **Pebble alone** (`internal/daemon/store` as of 6b4e56c). Turns are committed without a sync, and an empty synced batch makes them durable.
 - **A log of our own**, with Pebble's turned off (1ce4bbc). One record for each sync, in two files that are overwritten in turn.
 
-`BenchmarkRound` in `internal/node` runs the real driver, store and transport in 25 processes, without signatures.
+`BenchmarkRound` in `internal/daemon/node` runs the real driver, store and transport in 25 processes, without signatures.
 These are milliseconds of CPU for a lone round, 12 a second, over all 25. The machine was shared and busy, so each
 column is one run of all its variants **at the same time**. Compare down a column only.
 
@@ -32,7 +32,7 @@ which [transport.md](transport.md) explains, and that works for either log. It p
 was meant to be the floor, as the probe makes ordinary calls. With rounds back to back, and the disk too busy for
 raw calls, the first and last versions cost the same: 10.7 and 9.8 ms against 10.9 and 9.9.
 
-`BenchmarkTurns` in `internal/store`, on one processor with a sync for each 25 messages of 1 KB, in three pairs:
+`BenchmarkTurns` in `internal/daemon/store`, on one processor with a sync for each 25 messages of 1 KB, in three pairs:
 
 | | Messages a second | Slowest turn |
 |---|---|---|

@@ -47,7 +47,7 @@ We found no proof of it under a plain sum that changes with the signers. This is
   Refusing X and −X at admission cannot work either: the hostile know their secrets, and can make any subset add up to nothing.
 - **Keys are checked where they enter**: at admission, in the network file, and when a peer connects. Verifiers keep ZIP-215's rules, under which single and batch checks agree.
   An application may still choose a key of small order, and then anybody can sign as that application.
-- **One book holds every nonce** (`internal/env/nonces.go`), and wipes the old ones whenever the clock moves, before any input is taken. A timer would be too late: a resumed node may meet a proposal first.
+- **One book holds every nonce** (`internal/protocol/env/nonces.go`), and wipes the old ones whenever the clock moves, before any input is taken. A timer would be too late: a resumed node may meet a proposal first.
   A coordinator forgets commitments a minute sooner, so after ten idle minutes its first round ends in a list. A snapshot that was resumed with its old clock was as dangerous as ever, until shares came to be masked ([K13](bugs/K13.md)).
   At first nonces aged by the node's own time. That stays ahead after a jump of the clock has been undone, so a snapshot of 11 minutes still gave a share, and one of 20 if the clock had been an hour fast.
   They now age by every movement of the machine's clock, in either direction.

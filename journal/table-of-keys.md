@@ -2,7 +2,7 @@
 
 **Decision.** A section agrees on the keys that it trusts, as records in the state that each of its links names. A chain is walked once, by the members who
 sign the certificate that puts its end in the table. Members who missed that, newcomers and clients take the key from the table. Evidence in a closing state is
-judged by the table alone. Inheritance is gone. The code is `internal/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](../docs/security.md#the-table-of-keys) says what is trusted. This holds.
+judged by the table alone. Inheritance is gone. The code is `internal/protocol/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](../docs/security.md#the-table-of-keys) says what is trusted. This holds.
 
 ## The problem, and how we knew
 
@@ -11,7 +11,7 @@ Reviewers of the first version showed three faults, which have one cause: what a
 | Fault | What it cost (quoted) | The test that now guards it |
 |---|---|---|
 | A key that over a third of the members reported replaced any other. | Nine of 25 made all 16 honest members take a made-up key. With one expired quorum, so did 150 of 175 nodes elsewhere. | `TestNineOf25ReplaceNoOtherSectionsKey`, `TestNineSeatsAndAnOldQuorumTakeNoSection` |
-| Whether evidence counted depended on what its judge had accepted, and on its clock. | One stored receipt could stop every handover. A sync took a receipt forged 39 minutes after its key had expired. | `internal/table`, `TestASyncTakesNoReceiptUnderAnExpiredKey` |
+| Whether evidence counted depended on what its judge had accepted, and on its clock. | One stored receipt could stop every handover. A sync took a receipt forged 39 minutes after its key had expired. | `internal/protocol/table`, `TestASyncTakesNoReceiptUnderAnExpiredKey` |
 | Every stale member and client walked every chain. | With half of 400 nodes stale, p99 was 6 s, and 18 s with an old-key fork on offer. | `TestAfterThreeWeeksASectionWalksAChainOnceWithNoAnchor`, `stale-storm.json` |
 
 ## Who walks

@@ -63,7 +63,7 @@ At full size, 2,000 addresses got a third of some section about three times a ye
 
 | | Result |
 |---|---|
-| A year, hour by hour, among over 110 sections. The attacker has 16 addresses and one anchor, its tickets are real, and it never leaves. 20 seeds without evictions and 20 with 60 an hour (`go test ./internal/ticket -seeds 20`) | It got all 3,328 tickets that it could, and never held over 19% of its chosen section. |
+| A year, hour by hour, among over 110 sections. The attacker has 16 addresses and one anchor, its tickets are real, and it never leaves. 20 seeds without evictions and 20 with 60 an hour (`go test ./internal/protocol/ticket -seeds 20`) | It got all 3,328 tickets that it could, and never held over 19% of its chosen section. |
 | The same, if seats outlast tickets | A third in all 20, after 69 to 211 days. |
 | Whole nodes in the simulator, with real sizes, limits and churn, and about 20 evictions an hour. `silence` was ten minutes, to save CPU (`-run AgainstAChosen -days 3 -attack-bits 4`) | With 2 addresses among 16 sections, at most 7% in three days. With 4 among 32, at most 5% in the 33 hours for which it ran. **With 16 among 128 it was stopped after four simulated hours,** before the first ticket, since those had taken 30 minutes of CPU and 7 GB. |
 | Seeds 1 to 60 of the campaign, patched so that the network had tickets, lasting ten minutes or an hour | 57 passed. Three with `batch` at ten minutes never came to rest, since nodes were still displacing each other. |

@@ -14,7 +14,7 @@ In a profile of `BenchmarkRound`, the disk's sync was 20% and the machine's own 
 17%**, with more in the futexes around it. Any ordinary system call wakes that thread. It then polls every 20 µs, and
 if the call lasts, hands the processor to yet another thread. A busy server pays this once, and ours paid for every frame.
 
-`internal/rawio` makes the calls without telling the scheduler. Sockets never block, so for them that is free of risk.
+`internal/daemon/rawio` makes the calls without telling the scheduler. Sockets never block, so for them that is free of risk.
 It is all or nothing: one ordinary call on the path wakes the monitor anyway. From the table in [storage.md](storage.md),
 in milliseconds of CPU a round:
 
@@ -75,7 +75,7 @@ Only the chosen side of these was built.
 
 Nothing is sent to keep a connection alive, so only the kernel can notice a dead path, and by default it retries
 ever more seldom. `TestBlackHole` drops every packet with a socket filter
-(`go test ./internal/transport -run BlackHole -v -outage 130s`):
+(`go test ./internal/daemon/transport -run BlackHole -v -outage 130s`):
 
 | Outage | Traffic resumed after |
 |---|---|

@@ -64,7 +64,7 @@ type ballots struct {
 	Ahead  bool
 }
 
-// voting models internal/agreement. Any proposal may come at any time, as if
+// voting models internal/protocol/agreement. Any proposal may come at any time, as if
 // every leader were hostile, and so may any timeout or jump to a later round.
 type voting struct {
 	rounds uint8

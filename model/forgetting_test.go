@@ -17,7 +17,7 @@ type lapse struct {
 	Reached  uint8 // the latest that it had been in itself, which others may have seen
 }
 
-// forgetting models internal/agreement/wary.go. Each step is synced at once.
+// forgetting models internal/protocol/agreement/wary.go. Each step is synced at once.
 type forgetting struct{ voting }
 
 const (

@@ -43,7 +43,7 @@ type fences struct {
 	Made, Back   bool
 }
 
-// fencing models internal/repair/fence.go.
+// fencing models internal/protocol/repair/fence.go.
 type fencing struct{ flaw }
 
 const (
@@ -137,7 +137,7 @@ type requests struct {
 	Betrayed bool
 }
 
-// qualming models how internal/membership/qualms.go ends.
+// qualming models how internal/protocol/membership/qualms.go ends.
 type qualming struct{ flaw }
 
 const signsAfterSeal = "a member signs mail after its seal"

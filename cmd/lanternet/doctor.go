@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/doctor"
-	"github.com/lanternet/lanternet/internal/node"
 )
 
 const doctorHelp = `Check a node's disk and clock, that it answers where its section lists it, and that

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 const leaveHelp = `Make the node that runs in a directory hand over its seat and exit, for good.

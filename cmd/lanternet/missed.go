@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 // missedEvery is how often a reader that waits for mail asks whether another has taken some.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 // owedReceipts keeps the receipts that were asked for with --receipt, until their files are written. The client forgets a

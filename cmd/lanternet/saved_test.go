@@ -11,7 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 // resaved are the ways in which editors and shells save a text again.

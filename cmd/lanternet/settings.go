@@ -19,10 +19,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
+	"github.com/lanternet/lanternet/internal/daemon/router"
 	"github.com/lanternet/lanternet/internal/gateway"
-	"github.com/lanternet/lanternet/internal/node"
-	"github.com/lanternet/lanternet/internal/rawio"
-	"github.com/lanternet/lanternet/internal/router"
 	"github.com/lanternet/lanternet/internal/textfile"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/stamplog"
 	"github.com/lanternet/lanternet/internal/textfile"
 	"github.com/lanternet/lanternet/internal/wire"

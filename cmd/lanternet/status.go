@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/admission"
-	"github.com/lanternet/lanternet/internal/api"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/daemon/api"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/doctor"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/protocol/admission"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/localnet"
-	"github.com/lanternet/lanternet/internal/node"
 	"github.com/lanternet/lanternet/internal/web"
 	"github.com/lanternet/lanternet/quorum"
 )

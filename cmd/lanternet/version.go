@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternet/lanternet/internal/store"
+	"github.com/lanternet/lanternet/internal/daemon/store"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 

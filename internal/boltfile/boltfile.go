@@ -14,7 +14,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
-	"github.com/lanternet/lanternet/internal/rawio"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 // lockWait covers a restart right after a kill, when the lock may outlast its process a little.

@@ -5,9 +5,9 @@ import (
 	"sync"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/kv"
-	"github.com/lanternet/lanternet/internal/merkle"
-	"github.com/lanternet/lanternet/internal/table"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/merkle"
+	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/quorum"
 )
 

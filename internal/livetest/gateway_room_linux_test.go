@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 // The nodes' mailboxes hold 1 MiB. More than that is written of keys that come and go, and then there are more keys than fit.

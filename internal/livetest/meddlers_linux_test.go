@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/daemon/api/pb"
 	"github.com/lanternet/lanternet/quorum"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/daemon/transport"
 	"github.com/lanternet/lanternet/internal/lab/slow"
-	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/transport"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 func TestEveryMemberMovesUnderLoad(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/localnet"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 func TestANodeUnderNohupStillIgnoresALogout(t *testing.T) {

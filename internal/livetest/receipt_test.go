@@ -15,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/api/mux"
-	"github.com/lanternet/lanternet/internal/api/pb"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/daemon/api/mux"
+	"github.com/lanternet/lanternet/internal/daemon/api/pb"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )

@@ -10,10 +10,10 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/daemon/store"
 	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
-	"github.com/lanternet/lanternet/internal/store"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -22,7 +22,7 @@ const (
 	laterMembership = `package membership
 func init() { standingKey = append(standingKey, '2') }`
 	laterStore = `package store
-import "github.com/lanternet/lanternet/internal/kv"
+import "github.com/lanternet/lanternet/internal/protocol/kv"
 func init() {
 	migrations[Version-1] = func(s kv.Store) {
 		if standing, ok := s.Get(kv.Key(kv.Self, []byte("standing"))); ok {

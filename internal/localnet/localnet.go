@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/api"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 // MaxNodes bounds a local network, at about 10 GiB of memory.

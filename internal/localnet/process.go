@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/api"
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/stamp"
+	"github.com/lanternet/lanternet/internal/daemon/api"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/stamp"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/api"
+	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/localnet"
 )
 

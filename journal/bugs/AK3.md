@@ -19,4 +19,4 @@ By the code, AK1's own history does the same if no device acknowledges that stre
 
 **Fix.** An acknowledgement signs the version of [a list of keys](../devices.md), and no place in that passes from one reader to another.
 
-**Test.** `TestADeviceInheritsNoAcknowledgement` in `internal/core`, `TestNoTwoReadersHaveTheSamePlace` in `mail`, and `TestDevices/Numbers` in `client`.
+**Test.** `TestADeviceInheritsNoAcknowledgement` in `internal/protocol/core`, `TestNoTwoReadersHaveTheSamePlace` in `mail`, and `TestDevices/Numbers` in `client`.

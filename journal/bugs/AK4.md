@@ -12,4 +12,4 @@ State: fixed. It came with the fix of [AK1](AK1.md), which stays, since that bug
 
 **Fix.** No acknowledgement is void any more: see [the list of devices](../devices.md).
 
-**Test.** `TestMembersComeToAgreeOnADevicesAcknowledgement` in `internal/core`.
+**Test.** `TestMembersComeToAgreeOnADevicesAcknowledgement` in `internal/protocol/core`.

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** Only the first new move of each node in a message is taken. An honest message has no more.
 
-**Test.** `TestAMemberCannotHoldUpATurnWithMoves`, in `internal/core`.
+**Test.** `TestAMemberCannotHoldUpATurnWithMoves`, in `internal/protocol/core`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** Those checks share a tenth of the node's time, by bearer. Beyond its bearer's share a parcel's endpoint is taken for unsigned, unless it is remembered, and an inquiry is dropped. Nobody is paused.
 
-**Test.** `TestAMemberCannotHoldUpTurnsWithJunkInsidePackets`, in `internal/core`.
+**Test.** `TestAMemberCannotHoldUpTurnsWithJunkInsidePackets`, in `internal/protocol/core`.
 
 **Cost.** During such a flood, a new source whose parcel comes by the same bearer waits for its own offer, and a send that needs an inquiry may be refused.
 

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** Known nodes have 256 places apart from those of strangers. A search passes to whoever joins it, if that is a known node and its holder is not, or else has fewer places. It also passes on once its holder has stopped waiting.
 
-**Test.** `TestStrangersCannotEndASearchThatAnotherHasJoined`, in `internal/core`.
+**Test.** `TestStrangersCannotEndASearchThatAnotherHasJoined`, in `internal/protocol/core`.
 
 **Cost.** A node may run 512 searches and not 256. [BA10](BA10.md) was what remained.

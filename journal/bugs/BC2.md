@@ -10,6 +10,6 @@ State: fixed. [EX2](EX2.md) is what is left.
 
 **Fix.** [HN2](HN2.md)'s rule. A report's mail may be dropped if over a third of the members have seen any live receipt that goes past it, and reports are left out box by box. With all the members' reports there is then always a state.
 
-**Test.** `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/core`, and `TestAllTheReportsSufficeWhateverTheFarEndHasSigned`, in `model`.
+**Test.** `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/protocol/core`, and `TestAllTheReportsSufficeWhateverTheFarEndHasSigned`, in `model`.
 
 **Cost.** None beyond HN2's.

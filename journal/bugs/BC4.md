@@ -10,6 +10,6 @@ State: fixed. The rest of [BC1](BC1.md).
 
 **Fix.** The section's own certificate for a later message is enough. Those who signed it hold the earlier message or have seen its receipt, so a member that is catching up need not keep that. It takes the earliest of the records that it has been shown, as [hearsay](HN2.md), whether or not its own key is live. No member has to wait for more than it did.
 
-**Test.** The case "behind a gap, unnoticed" of `TestOldDisksLoseNoMailUnderAnExpiredKey`, and `TestOldDisksLoseNoMailBehindAGapUnderALiveKey`, in `internal/core`.
+**Test.** The case "behind a gap, unnoticed" of `TestOldDisksLoseNoMailUnderAnExpiredKey`, and `TestOldDisksLoseNoMailBehindAGapUnderALiveKey`, in `internal/protocol/core`.
 
 **Cost.** The member signs nothing for that stream until a live receipt or the next root comes.

@@ -14,4 +14,4 @@ State: fixed. It was left over from HA10.
 
 **Cost.** Some offers are made twice while a section is stalled or sealed.
 
-**Attacked.** 300 random runs in `internal/core` mixed small and large accepted runs, resends, restarts, a handover and waits of minutes while the destination was cut off, and then lost up to half of the source. All accepted mail arrived within 30 s of the heal. Nobody was hostile in them.
+**Attacked.** 300 random runs in `internal/protocol/core` mixed small and large accepted runs, resends, restarts, a handover and waits of minutes while the destination was cut off, and then lost up to half of the source. All accepted mail arrived within 30 s of the heal. Nobody was hostile in them.

@@ -10,7 +10,7 @@ State: fixed. It came with the fix of CL9.
 
 **Fix.** A member says `caughtUp` once it has served what each box held when it was listed. If a held stream's sender has been given nothing for 10 s, both clients pass over the rest of that drain's mail at the network's pace, hand out the streams of all other senders, and fetch the rest again.
 
-**Test.** `TestMailThatKeepsComingDoesNotKeepAReaderFromCatchingUp` in `internal/core`; `TestAStrangerCannotKeepASlowReaderFromANewStream` and `TestMailThatWasPassedOverIsReadOnceAndInOrder` in `client`; "a drain that a stranger keeps going…" in `order.test.ts`.
+**Test.** `TestMailThatKeepsComingDoesNotKeepAReaderFromCatchingUp` in `internal/protocol/core`; `TestAStrangerCannotKeepASlowReaderFromANewStream` and `TestMailThatWasPassedOverIsReadOnceAndInOrder` in `client`; "a drain that a stranger keeps going…" in `order.test.ts`.
 
 **Cost.** Mail that is passed over is fetched twice or more, for at most half of a reader's time. Behind a flood a new stream waits about 20 s, and twice the time that it takes to fetch the mailbox.
 

@@ -11,7 +11,7 @@ State: fixed. It was what was left of CL10.
 **Fix.** Both clients give each message a random salt, which its position covers, so an old receipt never fits. A client that meets a rival asks for a [recount](../../docs/api.md#old-copies): the hashes from that number to a receipt's head.
 That proves which of its messages can never arrive, and it signs those again in a fresh stream, in order. The stream's name comes from the first of them, so two clones that both move a message send it once. What is left is [SR1](SR1.md).
 
-**Test.** `TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks` and `recount_test.go` in `client`, `recount_test.go` in `internal/core`, and `order.test.ts`.
+**Test.** `TestAClientWhoseMemoryIsRolledBackNeitherRepeatsNorForks` and `recount_test.go` in `client`, `recount_test.go` in `internal/protocol/core`, and `order.test.ts`.
 
 **Cost.** Messages and openings have a salt, of up to 10 bytes. A client keeps the plaintext of its pending messages in memory. `Delivery.Message` says where a message was delivered, which may differ from `Sending.Message`.
 

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** A closing state may hold 4,096 more than a member could, which is enough: the honest members that signed for the receipt had released all but that many of its messages. The limit has moved from the decoding of a record to the copying of a tree. A member's own tree may have no more than 4,096 beyond its receipt, unless the key's root has them.
 
-**Test.** `TestAFullOutboxBehindAnExpiredReceiptDoesNotStopARevival` and `TestAMemberCopiesNoOverfullOutboxFromAFellow`, in `internal/core`.
+**Test.** `TestAFullOutboxBehindAnExpiredReceiptDoesNotStopARevival` and `TestAMemberCopiesNoOverfullOutboxFromAFellow`, in `internal/protocol/core`.
 
 **Cost.** Records decode that did not before. A hostile leader can lengthen an outbox by 8,192 messages at a handover.
 

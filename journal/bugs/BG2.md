@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** What such a member takes is [hearsay](HN2.md). Without a certificate it was promised to nobody, so no fellow waits for it, and a closing state keeps it only if nothing conflicts.
 
-**Test.** The case "it lies" of `TestOneMemberCannotStopARevivalThroughOldDisks`, in `internal/core`.
+**Test.** The case "it lies" of `TestOneMemberCannotStopARevivalThroughOldDisks`, in `internal/protocol/core`.
 
 **Cost.** A hostile leader may leave out uncertified mail that the reports have only as hearsay.
 

@@ -7,7 +7,7 @@ State: open. It is part of the price of DX1.
 **How it showed.** Five founders of seven start for the first time, and two never do. Ten minutes later the five still wait, and name the two. In a section of 25 it takes five that stay away.
 
 **Cause.** A founder's directory may be a copy from before its first start, so a first start is treated as a restart.
-The simulator does not show this: it sets `core.Config.Intact` for the nodes that it has just made, which the daemon never does. Without it, its tests whose attackers are silent from the first instant fail, and they pass again if the founders get three seconds first. The tests of `internal/core` and those on real processes start as the daemon does.
+The simulator does not show this: it sets `core.Config.Intact` for the nodes that it has just made, which the daemon never does. Without it, its tests whose attackers are silent from the first instant fail, and they pass again if the founders get three seconds first. The tests of `internal/protocol/core` and those on real processes start as the daemon does.
 
 **No fix is possible** that keeps DX1 fixed. Three founders that start afresh from their founding directories, beside two that start for the first time, have the same disks and get the same messages as these five, while the two that are cut off hold mail with a receipt (`TestFoundersThatStartAfreshBesideLateOnesGiveNoWrongAnswer`).
 

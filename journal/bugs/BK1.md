@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A member that holds the messages up to such a receipt never takes it as hearsay without a certificate. It takes the messages after it without the receipt, as it already did when there were no witnesses. So those who signed for a stream's last certified message always report it as their own.
 
-**Test.** `TestALeaderCannotTakeAStreamBackByTurningItIntoHearsay`, in `internal/core`.
+**Test.** `TestALeaderCannotTakeAStreamBackByTurningItIntoHearsay`, in `internal/protocol/core`.
 
 **Cost.** Such a member holds a few delivered messages until the next root.

@@ -10,6 +10,6 @@ State: fixed. Also [BK6](BK6.md).
 
 **Fix.** It certifies any position that its outbox holds or has held. Any one of its members could get that certificate from a round of its own.
 
-**Test.** `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/core`.
+**Test.** `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/protocol/core`.
 
 **Cost.** Somebody who knows a waiting message's hash can have it certified.

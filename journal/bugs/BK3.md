@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** Mail that has been set aside has a timer of its own.
 
-**Test.** The case "it stays" of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/core`.
+**Test.** The case "it stays" of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/protocol/core`.
 
 **Cost.** None.

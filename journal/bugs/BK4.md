@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A leaver does too, and exits once a quorum has it. One that has seen the closing state cover its own, and has set nothing aside, has nothing to offer.
 
-**Test.** `TestAMemberThatLeavesHandsOnMailThatTheRootLacks`, in `internal/core`.
+**Test.** `TestAMemberThatLeavesHandsOnMailThatTheRootLacks`, in `internal/protocol/core`.
 
 **Cost.** A leaver that has not seen that takes a few more round trips. One that has mail which its section lacks waits for the source, and `status` says so.

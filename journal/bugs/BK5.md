@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** It goes by the key's roster, as they do.
 
-**Test.** `TestAFoundingReserveThatIsEvictedWithMailJoinsAgain`, in `internal/core`.
+**Test.** `TestAFoundingReserveThatIsEvictedWithMailJoinsAgain`, in `internal/protocol/core`.
 
 **Cost.** None.

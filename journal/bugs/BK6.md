@@ -10,6 +10,6 @@ State: fixed. [BK7](BK7.md) was what was left.
 
 **Fix.** The source then certifies what is certain, and the recipient's section takes that part.
 
-**Test.** The cases with a fork of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/core`.
+**Test.** The cases with a fork of `TestMailComesBackAlthoughItsHolderHasMoreThatHadNoReceipt`, in `internal/protocol/core`.
 
 **Cost.** Whoever knows the name of a forked stream can learn how far it came.

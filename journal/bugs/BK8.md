@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** While it puts its resend off for that reason, the Go client asks others for the receipt, as it does when its section is full. The TypeScript client had the bug too, and called three members in 30 s. It now goes on pinging while over a third have its call, and does not count those that are silent.
 
-**Test.** `TestAClientAsksForAReceiptThatTheDeadOweIt`, in `internal/clientcore`, and "it does not count on members that have lost power while they owed a receipt" in TypeScript.
+**Test.** `TestAClientAsksForAReceiptThatTheDeadOweIt`, in `internal/protocol/clientcore`, and "it does not count on members that have lost power while they owed a receipt" in TypeScript.
 
 **Cost.** A stream that has waited so long makes two cheap calls and a ping every 3 s, or in TypeScript a ping to each of those members, unless its section has asked for rest.

@@ -11,7 +11,7 @@ State: fixed. It came with the fix of [K9](K9.md), and was left by [BL1](BL1.md)
 **Fix.** A node puts all the challenges that wait under one Merkle root, as Roughtime does, and has one such bundle with the anchors at a time. So its need does not grow with its clients.
 The bundle names its earliest and latest times, and the anchors check both. So they still confirm each client's own clock, and the error that is allowed has not grown. [TS2](TS2.md) says how wrong times are kept apart.
 
-**Test.** `TestManyHostsChallengesKeepNoNewClientFromStarting` and `TestAnchorsConfirmOnlyAClockThatIsRight`, in `internal/core`, and for both clients the vectors' scenario "a clock is confirmed in a bundle".
+**Test.** `TestManyHostsChallengesKeepNoNewClientFromStarting` and `TestAnchorsConfirmOnlyAClockThatIsRight`, in `internal/protocol/core`, and for both clients the vectors' scenario "a clock is confirmed in a bundle".
 
 **Cost.** What the anchors sign for a challenge has changed, as have `AskAnchor` and the answer of `Prove`. A client may wait for one more round trip to the anchors. The auditor and the outsider's verifier make no challenges, and have not changed.
 

@@ -10,6 +10,6 @@ State: fixed. It came with [CP1](CP1.md).
 
 **Fix.** Before a client holds back a certified message or a reading, it pings again those whose words are older than that. What is left is [BM4](BM4.md).
 
-**Test.** `internal/clientcore/stale_rest_test.go`, in which they now take 11 and 18 s, and "a rest that has ended leaves no new message with liars" in TypeScript.
+**Test.** `internal/protocol/clientcore/stale_rest_test.go`, in which they now take 11 and 18 s, and "a rest that has ended leaves no new message with liars" in TypeScript.
 
 **Cost.** In a full section, one more ping to each member that has asked for rest, for each message or reading that is held back, and at most one in 10 s. It was run in the simulator, and not measured on real processes.

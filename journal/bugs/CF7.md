@@ -12,7 +12,7 @@ State: fixed. It is what is left beside [CF6](CF6.md).
 
 **Fix.** A member's counts of dropped mail now include what the asking device has acknowledged and is still there. So a question need not name those streams, and the reader no longer guesses which to name.
 
-**Test.** `TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed` in `client`, and `TestMembersCountWhatADeviceHasAcknowledged` in `internal/core`.
+**Test.** `TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed` in `client`, and `TestMembersCountWhatADeviceHasAcknowledged` in `internal/protocol/core`.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ Other senders' small messages waited up to 146 s, and the lines stayed full for 
 The lag counts only waits for a CPU, so after a second every member that a client had called served the send itself, and every member that was offered a parcel recorded it.
 Each of those sent all the messages to all the others, and so filled its own line too. Such first proposals were about three quarters of the bytes. Help that was sent twice was a small part.
 
-**Fix.** In part ([pieces.go](../../internal/round/pieces.go)). A member that stands in for another, or widens a round, sends no run of over 32 KiB unasked.
+**Fix.** In part ([pieces.go](../../internal/protocol/round/pieces.go)). A member that stands in for another, or widens a round, sends no run of over 32 KiB unasked.
 A voter that is behind gets an outbox's messages in pieces, one for each answer, and what it says before a piece can have reached it is ignored.
 
 | 25 nodes, real processes | Before: sent, longest wait | Now |

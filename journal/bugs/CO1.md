@@ -21,7 +21,7 @@ State: fixed. The workloads that showed it had another cause too: [RC5](RC5.md).
 | A coordinator offered at every timeout. | It backs off, to four timeouts. | `…OffersEverMoreRarely`: 19 offers in 20 timeouts |
 | A handover timed its leader by a follower's lag. | Its steps have up to 4.6 s more, and its leader repeats itself less often. | `TestAHandoverEndsThough…`: 147 s, and now 21; `TestAHandoversLeaderAsks…`: 41 questions in 20 s |
 
-**Test.** Those of the table, in `internal/core/collapse_test.go`. `make collapse` has the workloads.
+**Test.** Those of the table, in `internal/protocol/core/collapse_test.go`. `make collapse` has the workloads.
 
 **Cost.** None on machines with CPU to spare, except for a few seconds after a pause, which also raises the peak. On full ones, what a dead coordinator has left is picked up 8 outboxes at a turn, a lost offer is repeated after up to 22 s, and each silent leader of a handover costs up to 4.6 s more in a step.
 

@@ -23,7 +23,7 @@ With budgets, 270 real nodes on six cores, half of their sections 200 links behi
 
 [A walk now costs half as much](../many-sections.md#stale-sections), and three fifths of that is its signatures. A chain is still checked in one turn, which takes about 50 ms for 400 links.
 
-**Test.** `internal/core/scout_test.go`, the last two of `internal/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
+**Test.** `internal/protocol/core/scout_test.go`, the last two of `internal/protocol/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 
 **Cost.** On full machines, each hostile or dead scout holds a long chain back for 4.5*T* and three quarters of the backoff, which is 25 to 70 s, and a silent third holds up a certificate for about as long. A hostile relay holds a question up for three attempts there, and one that a client has asked gets no wide packet in time.
 A node keeps a distant section's whole census, and not only its members. No format has changed. The TypeScript client is as it was.

@@ -11,7 +11,7 @@ All Go clients of a region also called the members in the same order, so the sam
 
 **Fix.** Both clients hang up a call that no longer counts before one that does. The Go client counts a member again once its answer comes, allows any member the time that over a third have needed, and after its first three calls goes by an order of its own.
 
-**Test.** `internal/clientcore/starved_test.go`, and "a starved member costs one further call" in TypeScript.
+**Test.** `internal/protocol/clientcore/starved_test.go`, and "a starved member costs one further call" in TypeScript.
 
 **Cost.** A Go client's fourth and later calls may go to distant members. For a minute after a third have answered it slowly, it can take as long to notice a power cut. The TypeScript client still replaces, once, each call whose member is late with a ping.
 

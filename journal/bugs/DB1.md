@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A member only notes how far the denials have come. It drops the mail in one step, when nothing is left or it has a live certificate for what is.
 
-**Test.** `TestAHandoverInTheMidstOfADenialEnds`, in `internal/core`.
+**Test.** `TestAHandoverInTheMidstOfADenialEnds`, in `internal/protocol/core`.
 
 **Cost.** One more round at the source. A member that restarts begins again from the head.

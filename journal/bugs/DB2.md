@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** It is compared with what the other inbox has witnessed. A section does not take an offer of which its hearsay is a rival until the source has disowned that.
 
-**Test.** `TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed`, in `internal/core`.
+**Test.** `TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed`, in `internal/protocol/core`.
 
 **Cost.** None. By reading, if the source no longer knows the hashes of the rival's numbers, the true mail stays with its holder, and [PL1](PL1.md) follows.

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A node offers its mail to each heir of a key that it sat under, unless it has a seat there.
 
-**Test.** `TestAMemberThatBecomesAReserveHandsOnMailThatTheRootLacks` and `TestGenuineMailOutlastsItsQuarantine`, in `internal/core`.
+**Test.** `TestAMemberThatBecomesAReserveHandsOnMailThatTheRootLacks` and `TestGenuineMailOutlastsItsQuarantine`, in `internal/protocol/core`.
 
 **Cost.** Such a reserve, if it has not seen the closing state cover its own, has its state compared by the members once or twice.

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** [DB3](DB3.md)'s rule covers every key that the node sat under at its address. What a sibling's state lacks is set aside, as when a root does.
 
-**Test.** `TestAMemberKeepsTheOtherHalfsMailThroughFurtherHandovers`, in `internal/core`.
+**Test.** `TestAMemberKeepsTheOtherHalfsMailThroughFurtherHandovers`, in `internal/protocol/core`.
 
 **Cost.** A node that is evicted or leaves within about a minute of a split waits for both halves.

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** The rule is applied where the ledger changes: a sync that only mends moves no box to a mark that is in doubt at that moment. That replaces an earlier exception for the root's hearsay.
 
-**Test.** `TestMailThatIsDisownedDuringASyncDoesNotComeBackAsCertified`, in `internal/core`.
+**Test.** `TestMailThatIsDisownedDuringASyncDoesNotComeBackAsCertified`, in `internal/protocol/core`.
 
 **Cost.** One more look at the evidence for each box that a sync advances.

@@ -8,9 +8,9 @@ State: fixed. It was a part of [PL1](PL1.md) and of [BK7](BK7.md).
 
 **Cause.** Only the source could confirm such mail, and only by its hash.
 
-**Fix.** The messages still have their sender's signatures. A node that has witnessed them sets them aside, also while its section has them as hearsay, and asks the source. If over a third of that hold an earlier position of the chain, the node hands back what follows ([`resend.go`](../../internal/outbox/resend.go)), and it is certified and delivered anew. Whoever has signed messages could always send them, so a forger gains nothing. A section no longer tells a former member that it has its mail while that is only hearsay.
+**Fix.** The messages still have their sender's signatures. A node that has witnessed them sets them aside, also while its section has them as hearsay, and asks the source. If over a third of that hold an earlier position of the chain, the node hands back what follows ([`resend.go`](../../internal/protocol/outbox/resend.go)), and it is certified and delivered anew. Whoever has signed messages could always send them, so a forger gains nothing. A section no longer tells a former member that it has its mail while that is only hearsay.
 
-**Test.** `TestMailThatItsSourceHasForgottenIsHandedBack`, `TestMailThatIsHandedBackIsCheckedAndRationed` and `TestGenuineMailOutlastsItsQuarantine`, in `internal/core`.
+**Test.** `TestMailThatItsSourceHasForgottenIsHandedBack`, `TestMailThatIsHandedBackIsCheckedAndRationed` and `TestGenuineMailOutlastsItsQuarantine`, in `internal/protocol/core`.
 
 **Cost.** A new message, `Resend`, and a flag in `Disowned`. A stream comes back at 64 messages or 128 KiB a minute. A node asks all the source's members once a minute about each inbox that it has set aside, up to 64 of them, and for good if the source can never take it. It cannot if the recipient has acknowledged some of what the source has forgotten, since those messages are gone. A node that has left hands nothing back until it is started again.
 

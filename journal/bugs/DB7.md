@@ -10,6 +10,6 @@ State: fixed. The rest of [EX4](EX4.md).
 
 **Fix.** Whoever grants a request passes it on, wherever it came from.
 
-**Test.** `TestAMemberCannotHaveTheKeyRenewedMoreOftenThroughAnAccomplice`, in `internal/core`.
+**Test.** `TestAMemberCannotHaveTheKeyRenewedMoreOftenThroughAnAccomplice`, in `internal/protocol/core`.
 
 **Cost.** None, since a member grants each fellow one request for each key.

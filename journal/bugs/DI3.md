@@ -10,7 +10,7 @@ State: fixed. Also K21.
 
 **Fix.** A node holds a reserve of 32 MiB, and watches the disk. When that is nearly full it takes no new mail, and sweeps and compacts what has been read. A write without room draws on the reserve, and waits if that has gone. A compaction is put off instead. An acknowledged body stays where it is until a sweep.
 
-**Test.** `TestMailFromAnotherSectionKeepsToTheDiskAllowance`, `TestASectionWhoseDisksAreFullRefusesMailAndServesReaders`, `TestOneFullDiskStopsNoMail`, `TestAnAcknowledgementTakesLittleRoom`, and those in `internal/store/reserve_test.go`. `make full-disks` fills real file systems under real nodes.
+**Test.** `TestMailFromAnotherSectionKeepsToTheDiskAllowance`, `TestASectionWhoseDisksAreFullRefusesMailAndServesReaders`, `TestOneFullDiskStopsNoMail`, `TestAnAcknowledgementTakesLittleRoom`, and those in `internal/daemon/store/reserve_test.go`. `make full-disks` fills real file systems under real nodes.
 
 **Cost.** 32 MiB for each node, and it leaves 32 to 256 MiB free. The room of acknowledged mail may come back only after the next handover. [RM4](RM4.md) is what remains.
 

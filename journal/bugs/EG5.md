@@ -11,7 +11,7 @@ State: fixed.
 **Fix.** The dialler names the endpoint that it dialled in its first TLS message, and the listener breaks off, before it has signed anything, unless that is where it says it listens or where its own section lists it. So the node itself confirms every endpoint, whoever gave it, and no listing needs a signature.
 A false listing is now as harmless as a dead one: it is still dialled, as [K19](K19.md) says. Seeds and anchors are exempt, since an operator may know them by another name.
 
-**Test.** `TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens`, in `internal/node`, with two daemons and a middleman.
+**Test.** `TestACapturedSectionCannotSayWhereAnotherNeighboursMemberListens`, in `internal/daemon/node`, with two daemons and a middleman.
 
 **Cost.** The handshake has 41 bytes more. A node that has changed its endpoint no longer answers other nodes at the old one once its section has listed it anew, even if that still leads to it.
 

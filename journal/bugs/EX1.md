@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** It does so only if it no longer knows the hash at that number, because the recipient has acknowledged it.
 
-**Test.** `TestAMemberSignsNoReceiptForTheRivalOfWhatItHolds`, and the first check of `TestAHandoverPlantsNoMailUnderAnExpiredKey`, in `internal/core`.
+**Test.** `TestAMemberSignsNoReceiptForTheRivalOfWhatItHolds`, and the first check of `TestAHandoverPlantsNoMailUnderAnExpiredKey`, in `internal/protocol/core`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ State: open. The rest of [BC2](BC2.md).
 
 **Tries that failed.** A release in doubt with no mail behind it was taken to be owed to nobody, since to leave it out loses no message. The section then went on. But with genuine receipts at the two members, it went back from the fifth message to the first, and three members took a rival of the second, as in [BK1](BK1.md). The model of the closing state did not object to that rule.
 
-**Test.** The case "a third with messages, and one is dead" of `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/core`, is expected to fail. The next case shows the way out.
+**Test.** The case "a third with messages, and one is dead" of `TestACapturedSectionCannotStopAnotherWithReceiptsThatExpire`, in `internal/protocol/core`, is expected to fail. The next case shows the way out.
 
 **Cost.** None.
 

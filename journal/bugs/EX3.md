@@ -8,11 +8,11 @@ State: fixed. The rest of [HN2](HN2.md). [PL1](PL1.md) and [PL2](PL2.md) are wha
 
 **Cause.** One report with the mail, beside others without it, is also what a leader sees of mail with a receipt whose other honest signers are slow. No rule on the members' states can tell the two apart ([BC1](BC1.md)). So the root had to keep it, and whatever a root had was believed.
 
-**Fix.** A root keeps it, but marks what rests on expired evidence and has no more than a third as witnesses ([`quarantine.go`](../../internal/repair/quarantine.go)). A member votes for a state that leaves such a box unmarked only if it is a witness itself, or enough reports are. The mark outlasts handovers, and only the far section removes it.
+**Fix.** A root keeps it, but marks what rests on expired evidence and has no more than a third as witnesses ([`quarantine.go`](../../internal/protocol/repair/quarantine.go)). A member votes for a state that leaves such a box unmarked only if it is a witness itself, or enough reports are. The mark outlasts handovers, and only the far section removes it.
 
-An inbox's mail is then hearsay: nobody signs for it or serves it, and no drain ends before it is settled. Each member asks the source ([`disown.go`](../../internal/inbox/disown.go)). A live certificate confirms it. If a quorum under one live key says that it holds a rival, the member drops the mail from there on, and the true message can come. An outbox is marked as unconfirmed. It still certifies, so the two ends never wait for each other, but it says "accepted" of nothing until it has a live receipt.
+An inbox's mail is then hearsay: nobody signs for it or serves it, and no drain ends before it is settled. Each member asks the source ([`disown.go`](../../internal/protocol/inbox/disown.go)). A live certificate confirms it. If a quorum under one live key says that it holds a rival, the member drops the mail from there on, and the true message can come. An outbox is marked as unconfirmed. It still certifies, so the two ends never wait for each other, but it says "accepted" of nothing until it has a live receipt.
 
-**Test.** `TestAHandoverPlantsNoMailUnderAnExpiredKey`, and those of `quarantine_test.go`, in `internal/core`.
+**Test.** `TestAHandoverPlantsNoMailUnderAnExpiredKey`, and those of `quarantine_test.go`, in `internal/protocol/core`.
 
 **Cost.** One new message, and a flag each in `Recertify` and in an outbox's record. Genuine mail that few reports have, under an expired key, is unreadable except by a salvage for as long as its source is down. The sender of a stream whose last receipt few reports have is not told "accepted" before its next receipt. A forger can have the same mail questioned again at the next handover, until a root is made without its report.
 

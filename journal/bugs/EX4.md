@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** The request is signed, and whoever grants it passes it on, so that all count it.
 
-**Test.** `TestAMemberCannotHaveTheKeyRenewedMoreOftenByAskingFew`, in `internal/core`.
+**Test.** `TestAMemberCannotHaveTheKeyRenewedMoreOftenByAskingFew`, in `internal/protocol/core`.
 
 **Cost.** Two fields in `Renew`, and some 600 small messages for each request.
 

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A node stops copying its sibling's state at twice its own allowance, which is what two full sections would hold, and says so in its log. The merge then waits, and the section goes on serving.
 
-**Test.** `TestACapturedSiblingFillsNoDiskByAMerge` and `TestAnOverlongOutboxThatASiblingYieldsStopsNoHandover`, in `internal/core`.
+**Test.** `TestACapturedSiblingFillsNoDiskByAMerge` and `TestAnOverlongOutboxThatASiblingYieldsStopsNoHandover`, in `internal/protocol/core`.
 
 **Cost.** An honest section whose members allow far more disk than its sibling's, and use it, cannot merge until those are given more. What has been copied counts against a node's room, so a captured sibling can still make it refuse new mail, as a flood can ([DX4](DX4.md)).

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** A member gives a listing only once all that it has written is on disk. Both clients list again after they have acknowledged, and count a member only if the mail has gone.
 
-**Test.** `TestAListingIsGivenOnlyAfterASync`, in `internal/core`, `TestADurableReplyWaitsForASync`, in `internal/node`, `TestADiscardOutlastsACrashAfterItsAcknowledgements`, in `client`, and the TypeScript test of that name.
+**Test.** `TestAListingIsGivenOnlyAfterASync`, in `internal/protocol/core`, `TestADurableReplyWaitsForASync`, in `internal/daemon/node`, `TestADiscardOutlastsACrashAfterItsAcknowledgements`, in `client`, and the TypeScript test of that name.
 
 **Cost.** Each page of a listing may wait for a sync, and a discard lists twice.
 

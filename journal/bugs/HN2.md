@@ -8,9 +8,9 @@ State: fixed. Also K8, of which [EX3](EX3.md) is the rest.
 
 **Cause.** Evidence in a closing state is judged as of the closing key's birth, so that one member's genuine certificate cannot stop a handover by expiring. Of two certified heads the higher wins.
 
-**Fix.** One rule for both kinds of box takes the place of [TR2](TR2.md)'s ([`scales.go`](../../internal/repair/scales.go)). Each box of a closing state must satisfy the reports of a quorum, which need not be the same for all boxes. It satisfies a report if it keeps its mail without the help of expired evidence, or drops only what is owed to nobody: what the report has as hearsay, or what over a third of the members have seen live evidence against. What a member copies on expired evidence is marked as hearsay in its tree. It never replaces mail that the member holds, the member does not sign for it, and it makes no witness. An inbox's head may so go back to the true branch.
+**Fix.** One rule for both kinds of box takes the place of [TR2](TR2.md)'s ([`scales.go`](../../internal/protocol/repair/scales.go)). Each box of a closing state must satisfy the reports of a quorum, which need not be the same for all boxes. It satisfies a report if it keeps its mail without the help of expired evidence, or drops only what is owed to nobody: what the report has as hearsay, or what over a third of the members have seen live evidence against. What a member copies on expired evidence is marked as hearsay in its tree. It never replaces mail that the member holds, the member does not sign for it, and it makes no witness. An inbox's head may so go back to the true branch.
 
-**Test.** `TestAHandoverTakesNoMailUnderAnExpiredKey`, `TestMembersThatCopyARivalAreNoWitnessesToIt` and `TestAMemberSignsForNoHearsay`, in `internal/core`. `model/doubt_test.go` puts the rule to drawn reports.
+**Test.** `TestAHandoverTakesNoMailUnderAnExpiredKey`, `TestMembersThatCopyARivalAreNoWitnessesToIt` and `TestAMemberSignsForNoHearsay`, in `internal/protocol/core`. `model/doubt_test.go` puts the rule to drawn reports.
 
 **Cost.** A byte in each record. If expired evidence would destroy mail, the leader copies the reports twice, and may need those of all the honest members. A captured section can make it need all the members' ([EX2](EX2.md)). A rival can still win if all who signed the receipt and are heard are hostile or came back with old disks, as in [DX1](DX1.md): nothing then tells the two apart.
 

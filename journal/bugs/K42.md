@@ -12,7 +12,7 @@ State: fixed.
 Once over a third have left it, all do. After two leaders in a row, the lead goes by lot for eight minutes. A third can no longer make small rounds ever slower, which would have counted against an honest leader.
 What is left is [LA2](LA2.md) and [LA5](LA5.md).
 
-**Test.** `TestHostileLeadersAreReplacedWithinTwoMinutes`, in the simulator, and `internal/core/conduct_test.go`. After two minutes p99 is 0.6 s, or 1.2 s with leaders that dawdle.
+**Test.** `TestHostileLeadersAreReplacedWithinTwoMinutes`, in the simulator, and `internal/protocol/core/conduct_test.go`. After two minutes p99 is 0.6 s, or 1.2 s with leaders that dawdle.
 
 **Cost.** The message `Barred`, and a flag in `Forward`. A leader drawn by lot may be badly placed. When the bars end, the hostile members lead again for about half a minute.
 An honest leader can be passed over if its rounds are slow for about ten seconds, or if most of the sections that it deals with drop all that it sends and serve its members.

@@ -12,7 +12,7 @@ State: open.
 Or the sibling could absorb only once every neighbour of the asker has vouched for the yield, so that none of them can take a renewal; a merge would then wait for all of those.
 The harm ends once the false key has expired and a checkpoint has replaced it, which the attacker can put off by renewing that key.
 
-**Test.** `TestWhomACapturedAskerThatForksCutsOffFromItsSibling`, in `internal/core`, is expected to fail in its last case.
+**Test.** `TestWhomACapturedAskerThatForksCutsOffFromItsSibling`, in `internal/protocol/core`, is expected to fail in its last case.
 
 **Cost.** None.
 

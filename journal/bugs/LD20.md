@@ -16,7 +16,7 @@ A closing state must satisfy all but a third of the reports, which is one less t
 
 A member that has forgotten passes over mail behind a receipt that it cannot believe, once its own key has expired, it has seen all the others' trees, and none of them has a certificate for more than it holds (`mayPassOver` in `repair/disputes.go`). Such mail was promised to nobody, so its sender still has it.
 
-**Test.** `TestASectionIsRevivedThoughAThirdOrFewerRememberAReceipt` and `TestAllStreamsGoOnAfterAnOutageWithAMinorityOfOldDisks`, in `internal/core`. The second passed with 200 seeds of six to twelve members, and eight of 21 to 25. `model/doubt_test.go` now has rosters of five, six and nine too.
+**Test.** `TestASectionIsRevivedThoughAThirdOrFewerRememberAReceipt` and `TestAllStreamsGoOnAfterAnOutageWithAMinorityOfOldDisks`, in `internal/protocol/core`. The second passed with 200 seeds of six to twelve members, and eight of 21 to 25. `model/doubt_test.go` now has rosters of five, six and nine too.
 On real processes, `TestMailGoesOnAfterALongOutageWithAMinorityOfOldDisks` in `internal/livetest/record` revived neither a section of nine nor one of ten without the fix, and both with it, three times each. `TestAMemberThatHasForgottenPassesOverNoCertifiedMail` guards accepted mail.
 
 **Cost.** Some delivered mail is offered again, and some that was never accepted is sent again. More sections go back to before a receipt, with the risk of [RV1](RV1.md), where they used to stand still. By reading, if only the far section's key has expired and over a third have forgotten, they still wait until their own has too, since a certificate that they have signed would count until then.

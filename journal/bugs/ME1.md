@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** A leader admits no newcomers in an absorption.
 
-**Test.** `TestAnHeirThatAlsoKnocksStopsNoMerge`, in `internal/core`.
+**Test.** `TestAnHeirThatAlsoKnocksStopsNoMerge`, in `internal/protocol/core`.
 
 **Cost.** Newcomers wait for the next link.
 

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** A member ignores a plan with fewer signers than a quorum, and the link goes ahead on a list.
 
-**Test.** `TestALeadersPlanCannotMakeAMemberHoldAFalseLink`, in `internal/core`.
+**Test.** `TestALeadersPlanCannotMakeAMemberHoldAFalseLink`, in `internal/protocol/core`.
 
 **Cost.** None.
 

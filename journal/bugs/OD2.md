@@ -10,7 +10,7 @@ State: fixed. It was what was left of OD1.
 
 **Fix.** The sender's section still has the mail's hash, and is asked to certify it again (`delivery/reclaim.go`). So an evicted member offers its mail however late, and to every section that has taken its own's place. A member of one half of a split offers the other half's before it drops that. A member that keeps its seat sets such mail aside in a tree of its own (`repair/orphans.go`), and puts it back with the new certificate, or offers it with the rest when it goes. Accepted mail in an evicted member's outboxes, which OD1's fix passed over for its old certificate, is taken on its senders' signatures.
 
-**Test.** `TestAnEvictedMemberKeepsMailThatOnlyItHolds` with a cut of seven hours, and those of `reclaim_test.go`, in `internal/core`. None has a section that is two splits away.
+**Test.** `TestAnEvictedMemberKeepsMailThatOnlyItHolds` with a cut of seven hours, and those of `reclaim_test.go`, in `internal/protocol/core`. None has a section that is two splits away.
 
 **Cost.** Two new messages. After a split, a member that has not seen the closing state cover its own has its state compared by the other half. An evicted member that has mail which its section lacks does not join again until the sender's section has answered, and no timer ends that. Until then the mail stays on its holder's disk, and no reader gets it. Accepted mail is offered, but not waited for.
 

@@ -10,7 +10,7 @@ State: fixed. The same bug is DI4, HA9 and PR1.
 
 **Fix.** The address is also kept in a file beside the key. A node that has only its key goes to the section of a member that probes it, if that member's key gives it a seat. One that was admitted elsewhere first goes back once its old section has failed to evict it (`calledBack`).
 
-**Test.** `TestAWipedMemberGoesBackToItsSeat`, `TestWipedMembersThatWereAdmittedElsewhereComeBack` and `TestASectionGoesOnWhenAMinorityComesBackWithEmptyDisks` in `internal/core`; `TestMembersWithEmptyDisksReturnToASectionThatNeedsThem` in the simulator; the recorder's `TestASectionGoesOnWhenAMinorityComesBackWithEmptyStores`; and the outside checker's `stray` and `in-turn`.
+**Test.** `TestAWipedMemberGoesBackToItsSeat`, `TestWipedMembersThatWereAdmittedElsewhereComeBack` and `TestASectionGoesOnWhenAMinorityComesBackWithEmptyDisks` in `internal/protocol/core`; `TestMembersWithEmptyDisksReturnToASectionThatNeedsThem` in the simulator; the recorder's `TestASectionGoesOnWhenAMinorityComesBackWithEmptyStores`; and the outside checker's `stray` and `in-turn`.
 
 **Cost.** One more file. A node that has lost both that file and its endpoint cannot be called back.
 

@@ -14,6 +14,6 @@ State: fixed. A cost of [EX3](EX3.md)'s fix. Genuine mail that its source has on
 
 **Tries that failed.** A quorum's word that it lacks the mail counted as a denial, and later its word that the stream is forked. Each ended the drains that it was meant for, the second in this bug's test, and each drops the mail of the second history. If every member handed hearsay back to the source, the drains of a stream that is not forked would end, but a forger can fork a stream of its own.
 
-**Test.** `TestForgedMailOfAForkedStreamHoldsUpNoDrain` in `internal/core`, those of `client/withheld_test.go` and their likes in TypeScript, and `TestADrainNamesWhatIsWithheld` in `model`.
+**Test.** `TestForgedMailOfAForkedStreamHoldsUpNoDrain` in `internal/protocol/core`, those of `client/withheld_test.go` and their likes in TypeScript, and `TestADrainNamesWhatIsWithheld` in `model`.
 
 **Cost.** Such a drain first waits its 30 s, since the source may yet answer. The named sender's later streams wait, or come as unchecked in a drain. With over 1,024 such streams in one mailbox, a drain ends as merely incomplete, as before.

@@ -10,7 +10,7 @@ State: fixed. OR4.
 
 **Fix.** `Flush` waits until a quorum has the acknowledgements on disk, and each reading asks a quorum about a stream before it yields from it.
 
-**Test.** `TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain` in `internal/livetest/record`; `TestAMinorityCannotBringBackAcknowledgedMail`, `TestAHostileThirdCannotHideMailAsAcknowledged` and `TestAFlushWaitsForAQuorum` in `client`; `TestAnAcknowledgementIsConfirmedOnlyAfterASync` in `internal/core`; `order.test.ts`.
+**Test.** `TestMailThatWasAcknowledgedAndFlushedIsNotReadAgain` in `internal/livetest/record`; `TestAMinorityCannotBringBackAcknowledgedMail`, `TestAHostileThirdCannotHideMailAsAcknowledged` and `TestAFlushWaitsForAQuorum` in `client`; `TestAnAcknowledgementIsConfirmedOnlyAfterASync` in `internal/protocol/core`; `order.test.ts`.
 
 **Cost.** A call to each member for a flush, and for each batch of streams that a reading meets. Without a quorum `Receive` waits. A drain waits 30 s, and then yields what is left with `Unchecked` set, as does a reader that would salvage.
 One of several devices still needs its directory, since a new member lacks its acknowledgements.

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** It syncs first.
 
-**Test.** `TestACursorIsOnDiskBeforeAnyNodeHearsOfIt`, in `internal/clientcore`.
+**Test.** `TestACursorIsOnDiskBeforeAnyNodeHearsOfIt`, in `internal/protocol/clientcore`.
 
 **Cost.** None, since `Ack` makes the same sync.
 

@@ -14,6 +14,6 @@ before the certificate is renewed, and the cut outlasts the old key's `grace`.
 **Before that fix.** None is possible within the promises. A destination that took a certificate under an expired key would take what that key's former members forge, and survivors who could go on alone could do so while the others, only cut off, did too.
 The mail leaves as soon as a quorum is back. Until then its sender, which keeps a message until it has the receipt, knows that it has none.
 
-**Test.** `TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires` and those of `stranded_test.go`, in `internal/core`.
+**Test.** `TestAcceptedMailLeavesThoughTheQuorumIsLostAndTheKeyExpires` and those of `stranded_test.go`, in `internal/protocol/core`.
 
 **Cost.** The mail waits until the section's last key has expired, even if its own certificate stops counting sooner. It still stays if that certificate is two keys old, or if the recipient is in the same section ([K3](K3.md)). A survivor that can prove no live key offers each outbox again every ten minutes. [The limits](../../docs/limits.md#sending-and-reading) say what a hostile last key can now do.

@@ -13,7 +13,7 @@ State: fixed. The first fix of [DK2](DK2.md) caused it.
 - It gives no `Ready` while it cannot spare the members that are silent, or far ahead. It probes them first. If the quorum needs its `Ready` it needs its vote too, and if not, the others close the key by themselves.
 - In the agreement it allows for a hostile third and those that say that they are unsure, as it does to catch up. That rests on three new rules. Qualms end only if no quorum can have left the first round, so a member that is sure has forgotten no lock and no round beyond the second. The member goes by the second round at least. And each ballot says whether its sender is unsure, since it may have been restored after it answered.
 
-**Test.** `TestARestartGoesOnIfItAndTheDeadAreNoMoreThanAThird` and `TestNoKeyIsSealedForAHandoverThatQualmsWouldStop`, each at every size from 4 to 30, the rest of `internal/core/sparing_test.go`, three models in `model/sparing_test.go`, and four planted bugs. The tester's script passes with 6 of 20, 6 of 21 and 9 of 30.
+**Test.** `TestARestartGoesOnIfItAndTheDeadAreNoMoreThanAThird` and `TestNoKeyIsSealedForAHandoverThatQualmsWouldStop`, each at every size from 4 to 30, the rest of `internal/protocol/core/sparing_test.go`, three models in `model/sparing_test.go`, and four planted bugs. The tester's script passes with 6 of 20, 6 of 21 and 9 of 30.
 
 **Cost.** A flag in `Ballot`. If the quorum needs a member with qualms, the key is decided in the fourth round at the earliest, where it was the third. Such a restart still takes a new key, which it did not before DK2 was fixed.
 A key can still be sealed and not decided if the faulty and the restarted come to be over a third after the seal was asked for, or liars ask for it. That is [BJ6](BJ6.md).

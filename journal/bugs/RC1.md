@@ -19,7 +19,7 @@ In the simulator, on 0.1 of a core for 50 nodes, a backlog of 950 had not draine
 A real failure leaves the machine idle, which ends the backoff within seconds. A former leader gives up its backlog, unused credit lapses, and a question is left to the first member that polls for it.
 On strained machines members copy each other only for a heavy difference, the first leader after the seal has longer, and each later one longer than the last. Sealed members remember the strain, since they are idle while their leaders starve. A turn begins small once a member is loaded. The least window is 36.
 
-**Test.** `internal/core/backoff_test.go`, `internal/load/backoff_test.go`, `TestABacklogDrainsOnAMachineOfAnySize` in the simulator, and `make collapse`. [The runs](../flow-control.md#backoff) are in the journal.
+**Test.** `internal/protocol/core/backoff_test.go`, `internal/protocol/load/backoff_test.go`, `TestABacklogDrainsOnAMachineOfAnySize` in the simulator, and `make collapse`. [The runs](../flow-control.md#backoff) are in the journal.
 
 **Cost.** None on calm machines. While machines are swamped, a hostile or dead leader can hold mail for up to a minute longer, and a silent node is evicted as much later. The backoff outlasts the overload by about 10 s on a machine that goes idle, and by a minute or two on one that stays at a lag of 20 ms.
 On strained machines each hostile leader adds up to 9 s to a handover's pause, and up to 6 MiB from each member may be left to copy in it. A question whose first member lies waits one timeout more there.

@@ -22,7 +22,7 @@ The client counts the same signed words by the same rule as before, so the order
 
 With this fix alone that workload delivered all 14,844 in 213 s, on a machine as busy. [The runs](../flow-control.md#waiting-clients) have the rest.
 
-**Test.** `TestABurstOfQuestionsTakesAFewPolls` and its neighbours in `internal/core/poll_test.go`; `TestSlowMembersAreNotAskedForTheirMarksOverAndOver`, `TestLiarsCannotPutOffAClientsNextQuestion` and `TestAHostileThirdCannotReorderASendersStreams` in `client`; `marks.test.ts`. `make collapse ONLY=kill` is the case itself, and needs cores of its own.
+**Test.** `TestABurstOfQuestionsTakesAFewPolls` and its neighbours in `internal/protocol/core/poll_test.go`; `TestSlowMembersAreNotAskedForTheirMarksOverAndOver`, `TestLiarsCannotPutOffAClientsNextQuestion` and `TestAHostileThirdCannotReorderASendersStreams` in `client`; `marks.test.ts`. `make collapse ONLY=kill` is the case itself, and needs cores of its own.
 
 **Cost.** `Marks` and its answer have a new format. A question takes the round trip to one member and then that member's to a quorum, where it took the client's to a quorum, and on full machines some seconds more. A silent member that is called first costs 1 s, and each further draw of only silent ones a second more than the last. Words that differ while a member is away wait for a timeout: with 5 of 25 dead, and another client of the identity sending to the same recipient, a new stream takes 1 to 4 s where it took 0.1.
 

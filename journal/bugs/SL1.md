@@ -11,7 +11,7 @@ State: fixed. It was a part of [LA3](LA3.md).
 **Fix.** A member or neighbour that sends a receipt with a false certificate is no leader, helper or hop for 8 minutes. Meanwhile a node that is short of time does none of the work that it asks for. Its votes still count.
 A voter now checks a stored receipt before it shows that to a coordinator, so that it cannot be made to look like a forger. The same 50 s then had 21,000 rejections, nearly all of retired keys, which cost no signature, and those three messages took 12 s.
 
-**Test.** The first two in `internal/core/forgers_test.go`.
+**Test.** The first two in `internal/protocol/core/forgers_test.go`.
 
 **Cost.** One more check when a voter objects because of a receipt. A forger's own clients wait for another member while the machines are loaded.
 

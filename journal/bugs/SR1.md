@@ -28,4 +28,4 @@ These were tried on paper, and none was built.
 
 Only the existence of a bound is forced. That it is 256, and that new members get no hashes, are choices that save disk and copying.
 
-**Test.** `TestACopyThatIsFarBehindIsToldThatNoMemberCanTell` in `internal/core`, which replaced the expected failure `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`, and `TestACopyThatNobodyCanTellSaysThatItsMessageMayHaveArrived` in `client`.
+**Test.** `TestACopyThatIsFarBehindIsToldThatNoMemberCanTell` in `internal/protocol/core`, which replaced the expected failure `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`, and `TestACopyThatNobodyCanTellSaysThatItsMessageMayHaveArrived` in `client`.

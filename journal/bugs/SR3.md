@@ -10,6 +10,6 @@ State: fixed. It was a part of ST1.
 
 **Fix.** Those hashes are no part of the section's state. Once outboxes take half of their room, each member drops them from outboxes that hold no mail, a few in each turn in which outboxes have grown.
 
-**Test.** `TestTheHashesOfFinishedStreamsGiveWayToNewOnes`, in `internal/core`.
+**Test.** `TestTheHashesOfFinishedStreamsGiveWayToNewOnes`, in `internal/protocol/core`.
 
 **Cost.** Such a section can give fewer [recounts](SR1.md), and answers a reused number with its stream's receipt in place of `CONFLICT`, as a new member does. Nor can it certify again any delivered position but a stream's last, which the recovery of [OD2](OD2.md) may ask for.

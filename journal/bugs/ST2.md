@@ -10,7 +10,7 @@ State: fixed. Seed 8077.
 
 **Fix.** Nothing is forgotten any more ([RW1](RW1.md)), so every inbox that shrinks ends its readers' calls.
 
-**Test.** `TestAReadEndsWhenAHandoverRollsBackMailThatItHasAcknowledged`, in `internal/core`.
+**Test.** `TestAReadEndsWhenAHandoverRollsBackMailThatItHasAcknowledged`, in `internal/protocol/core`.
 
 **Cost.** None.
 

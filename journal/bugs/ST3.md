@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** Members keep the content hashes of a stream's last 256 messages, and give them in a [recount](../../docs/api.md#old-copies). They prove themselves, so one member is enough, and the receipt convinces a third party like any other. What is left is [SR1](SR1.md).
 
-**Test.** `TestACopyGetsTheReceiptOfAMessageThatTheOriginalHasPassed` in `client`, `TestARecountProvesWhatWasDeliveredAtANumber` in `internal/core`, and `order.test.ts`.
+**Test.** `TestACopyGetsTheReceiptOfAMessageThatTheOriginalHasPassed` in `client`, `TestARecountProvesWhatWasDeliveredAtANumber` in `internal/protocol/core`, and `order.test.ts`.
 
 **Cost.** `Send` has `recount` and `recounted`. A long stream's outbox counts as up to 28 KiB more, in place of 20, [while there is room](SR3.md).

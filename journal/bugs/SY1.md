@@ -11,7 +11,7 @@ State: fixed.
 **Fix.** It goes back at once, even if it has been told to leave, and keeps the mail. What belongs to its section it treats as any member does that adopts a root. The rest it offers to the heirs from its seat, as after a split, and drops only when they have it, also while its section hosts a sibling.
 The same now holds for a stray that goes back without being released, which used to drop its host's mail unasked.
 
-**Test.** `TestMembersWithStoresFromAnotherAddressGoBackToAnHeir` and `TestMembersThatAreCalledBackHandOnTheirMailFromThere`, in `internal/core`.
+**Test.** `TestMembersWithStoresFromAnotherAddressGoBackToAnHeir` and `TestMembersThatAreCalledBackHandOnTheirMailFromThere`, in `internal/protocol/core`.
 
 **Cost.** Such a member keeps the old mail on its disk until its heirs answer, and cannot leave before. It may offer mail again that they have taken already.
 

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** A node goes back to an expired key too, if it trusts that key and knows no later one. Since the key may be an old one that was stolen, it first asks the network for a successor, for the time of `silence`. It leaves no seat under an expired key for another such, so a host is revived before it gives up a stray. `checkpoint` hands a key to all its members that are elsewhere.
 
-**Test.** `TestWipedMembersGoBackToAKeyThatHasExpired` and `TestAnExpiredKeyThatHasASuccessorCallsNobodyAway`, in `internal/core`, and `TestAMemberThatHasStrayedIsGivenItsSectionsKey`, in `internal/checkpoint`.
+**Test.** `TestWipedMembersGoBackToAKeyThatHasExpired` and `TestAnExpiredKeyThatHasASuccessorCallsNobodyAway`, in `internal/protocol/core`, and `TestAMemberThatHasStrayedIsGivenItsSectionsKey`, in `internal/checkpoint`.
 
 **Cost.** The operators may run `checkpoint` twice, over 30 s apart. By reading, the thief of an old key that lists a wiped node can send it on a detour, if it has an old checkpoint too and the node cannot learn that section's present key within 30 s. The node signs no mail there, and is free once it has that key.
 

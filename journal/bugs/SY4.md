@@ -10,7 +10,7 @@ State: fixed. It came with the fix of [BK7](BK7.md).
 
 **Fix.** A salvage gets of such mail only what goes beyond the inbox, or is on another branch, and has not been acknowledged.
 
-**Test.** `TestASalvageServesNoMessageTwice`, in `internal/core`.
+**Test.** `TestASalvageServesNoMessageTwice`, in `internal/protocol/core`.
 
 **Cost.** None. By reading, mail that comes back to its inbox during the call may still be served twice.
 

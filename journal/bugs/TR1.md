@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A walk also ends at a key whose addresses are all held by entries of higher generations. It does not go by birth, which a forger can backdate.
 
-**Test.** `TestOneMemberCannotCutItsSectionOffFromHalfOfASplit`, in `internal/core`, and the three tests of `internal/table/walk_test.go`.
+**Test.** `TestOneMemberCannotCutItsSectionOffFromHalfOfASplit`, in `internal/protocol/core`, and the three tests of `internal/protocol/table/walk_test.go`.
 
 **Cost.** None.

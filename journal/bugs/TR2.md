@@ -8,9 +8,9 @@ State: fixed. Part of K8, of which [HN2](HN2.md) is the rest.
 
 **Cause.** All members must judge a closing state alike, so evidence in it is judged as of the closing key's birth. To refuse old receipts outright would stop a section in which only some members hold a genuine one.
 
-**Fix.** A receipt whose key has expired, and which is not in the key's root, is in doubt ([`scales.go`](../../internal/repair/scales.go)). A member votes for a state in which one erases its mail only if it erases nothing that a quorum's reports hold, or over a third of the members report that release. The leader otherwise takes the release back to the furthest that may stand, with the messages from whichever reports still hold them, and leaves out the reports that do not then fit. The honest members' reports always suffice, [even if an outbox is full](BG1.md): over a third of the members are honest and signed for each message, and either all of those have released it or one still holds it. A member that is catching up takes no such receipt, so each honest member is a true witness.
+**Fix.** A receipt whose key has expired, and which is not in the key's root, is in doubt ([`scales.go`](../../internal/protocol/repair/scales.go)). A member votes for a state in which one erases its mail only if it erases nothing that a quorum's reports hold, or over a third of the members report that release. The leader otherwise takes the release back to the furthest that may stand, with the messages from whichever reports still hold them, and leaves out the reports that do not then fit. The honest members' reports always suffice, [even if an outbox is full](BG1.md): over a third of the members are honest and signed for each message, and either all of those have released it or one still holds it. A member that is catching up takes no such receipt, so each honest member is a true witness.
 
-**Test.** `TestARevivedSectionTakesNoReceiptUnderAKeyThatExpiredWeeksAgo`, `TestAHandoverTakesNoReceiptUnderAKeyThatHasJustExpired`, `TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover`, `TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt`, `TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream`, `TestAMemberThatHasForgottenDoesNotPassOverMailBehindAnExpiredReceipt` and `TestARestartedMemberTakesNoReceiptUnderAnExpiredKey`, in `internal/core`.
+**Test.** `TestARevivedSectionTakesNoReceiptUnderAKeyThatExpiredWeeksAgo`, `TestAHandoverTakesNoReceiptUnderAKeyThatHasJustExpired`, `TestReceiptsThatHaveExpiredNeitherEraseMailNorStopAHandover`, `TestAMemberVotesForNoStateThatErasesItsMailOnAnExpiredReceipt`, `TestAnExpiredReceiptErasesNoAcceptedMailOfAForkedStream`, `TestAMemberThatHasForgottenDoesNotPassOverMailBehindAnExpiredReceipt` and `TestARestartedMemberTakesNoReceiptUnderAnExpiredKey`, in `internal/protocol/core`.
 
 **Cost.** Nothing while no receipt is in doubt. Otherwise the leader copies the reports twice, may wait for more than a quorum of them, and some delivered mail is offered again. A closing state may now hold what members have released since the root. A member that is catching up passes over an outbox whose receipt is in doubt, until the next root. If its own disk was old or empty, and the outbox holds mail that it lacks, it waits for that root or, once its own key has expired, [weighs the receipt](BC1.md).
 

@@ -11,7 +11,7 @@ State: fixed. It came with the fix of [BL1](BL1.md).
 **Fix.** The places have gone with [BL2](BL2.md). A node answers at once, and asks nobody, if a time is over `skew` from its own. It sorts the others into five bands, each with bundles of its own, since one time that the anchors dispute spoils a bundle.
 If the node's clock is within a tenth of `skew` of the anchors', only the two outermost bands can have such a time.
 
-**Test.** `TestChallengesWithWrongTimesKeepNoNewClientFromStarting`, in `internal/core`.
+**Test.** `TestChallengesWithWrongTimesKeepNoNewClientFromStarting`, in `internal/protocol/core`.
 
 **Cost.** A flood can still keep out a client whose clock is over four and a half minutes wrong, or less if the node's is wrong too. A node whose own clock is over `skew` out starts no client, which then tries another.
 

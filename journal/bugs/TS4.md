@@ -8,7 +8,7 @@ State: fixed. It was the harmful part of K19.
 
 **Cause.** Endpoints were dialled wherever they led.
 
-**Fix.** In a network whose anchors all have public addresses, a private, loopback or link-local address is dialled only if the operator, the application or the network file gave it (`internal/inward`). The check is made on the address that is dialled, so no name gets round it.
+**Fix.** In a network whose anchors all have public addresses, a private, loopback or link-local address is dialled only if the operator, the application or the network file gave it (`internal/daemon/inward`). The check is made on the address that is dialled, so no name gets round it.
 
 **Test.** `TestANodeOfAPublicNetworkDialsNoPrivateAddressUnlessItIsGiven` and `TestAClientOfAPublicNetworkDialsNoPrivateAddressUnlessItIsGiven`.
 

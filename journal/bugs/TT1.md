@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** From a round under an earlier key, a member takes only the boxes under its own prefix.
 
-**Test.** `TestALateRoundBringsBackNoMailOfTheOtherHalf`, in `internal/core`. With the fix, that seed passes at 42c6c4f too.
+**Test.** `TestALateRoundBringsBackNoMailOfTheOtherHalf`, in `internal/protocol/core`. With the fix, that seed passes at 42c6c4f too.
 
 **Cost.** None. Such a round got no vote before either.
 

@@ -10,7 +10,7 @@ State: fixed. It was left by [CH1](CH1.md).
 
 **Fix.** It also looks as soon as the last heir has answered, as one that leaves or is evicted already did. What it demands before it drops anything is the same.
 
-**Test.** `TestTheOtherHalfIsShedAsSoonAsItsHeirHasTakenIt`, in `internal/core`. That seed passes too.
+**Test.** `TestTheOtherHalfIsShedAsSoonAsItsHeirHasTakenIt`, in `internal/protocol/core`. That seed passes too.
 
 **Cost.** None.
 

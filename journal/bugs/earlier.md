@@ -5,7 +5,7 @@ Each says what found it, and why the tests before it did not.
 ## Found by reading the protocol as an enemy
 
 All of these were found by reading, on the day that the protocol was written, and each was then shown by a test that
-failed before its fix. The tests are in `internal/core`, where one peer is played frame by frame, unless another place is
+failed before its fix. The tests are in `internal/protocol/core`, where one peer is played frame by frame, unless another place is
 named. The simulator's scripts passed before the fixes too. Their faults were then all honest ones, and most of these need
 a liar, or two rare things at once.
 
@@ -24,7 +24,7 @@ a liar, or two rare things at once.
 ### Crashes, stalls and memory
 
 - Anyone could crash a newcomer with a link whose parent is the zero hash, and a leader could crash every member of
-  the first section by proposing a merge (tested in `internal/membership`).
+  the first section by proposing a merge (tested in `internal/protocol/membership`).
 - Forked outboxes counted against the entrance for ever, so 64 of them closed it for good. One whose accepted part
   had been delivered was retried without end.
 - A member could push an outbox past its limit by naming an old position, or by attaching any attestation.
@@ -96,12 +96,12 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - Fakes pushed a renewal's link out of the pool while it awaited its checkpoint, so a member took the key and lost the link (3984).
 - A black hole that stayed the cheapest next hop let a window of large messages through one at a time, at 1.6 s each, which broke P4.
   A retry now carries twice as much as the last that got through (959). A first script for it passed either way.
-  `TestAFullWindowGetsPastABlackHoleInTime`, in `internal/core`, drops every first attempt, and does not.
+  `TestAFullWindowGetsPastABlackHoleInTime`, in `internal/protocol/core`, drops every first attempt, and does not.
 - A section whose members had all changed during a fault stayed unknown to its neighbours, and an anchor among them could not
   give it a checkpoint, though the section itself was asking. The anchor now fetches a neighbour's key from whoever asks (2681).
 - The only anchor was evicted, drew a place in a section that it knew nobody in, and asked only its dead seeds (6859).
 - **A merge took over 20 s, with one side sealed (P4).** New members could not judge an old key that a newcomer had worked on, and voted against
-  every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/core`). It takes a third
+  every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/protocol/core`). It takes a third
   of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](../sections-and-admission.md).
 - **After a power loss a client waited 40 s for two dead members (P4).** More than a third had said to wait, and their calls stayed open, so it gave each
   further member 20 s, even one that said nothing (9937 again; `TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember`). The TypeScript client's is [GA2](GA2.md).
@@ -126,7 +126,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   has heard that nothing came of the knock (5737; `TestANewcomerThatLeavesSeesItsKnockThrough`). We had seen it several times as "beyond the assumptions", and let it be.
 - **A handover stalled for good.** One member took a forked stream's message under a key that was in its grace. The others had inherited a later key, and
   so called that one retired. With one member dead they needed the holder's report, and could never take it. A stalled handover now fetches the history
-  behind the inherited key from its section (1601; `TestAHandoverTakesEvidenceUnderAKeyThatItsMembersSkipped` in `internal/core`).
+  behind the inherited key from its section (1601; `TestAHandoverTakesEvidenceUnderAKeyThatItsMembersSkipped` in `internal/protocol/core`).
 - **An evicted anchor lapsed for good.** It drew a place in a section of which it held only an expired key, and moved at once. That gave up the live keys at
   which a trail could start, and a checkpoint needed its own signature. An anchor now follows its old section until it has proved a fresh key at the new
   place (484 and 2374; `TestAnEvictedAnchorTakesItsTrustToItsNewPlace`). With the fix both seeds run as before up to the same draw, and then pass.

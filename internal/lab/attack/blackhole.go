@@ -2,7 +2,7 @@ package attack
 
 import (
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 

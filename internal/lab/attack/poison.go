@@ -2,8 +2,8 @@ package attack
 
 import (
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/table"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/quorum"
 )
 

@@ -2,7 +2,7 @@ package attack
 
 import (
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // spoiler is a leader, and so a relay, that passes everything on promptly and keeps its good record,

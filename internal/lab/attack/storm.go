@@ -2,7 +2,7 @@ package attack
 
 import (
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // stormTicks is how long a stormer keeps it up. It cannot be made to stop, only to pay, and a run must come to rest.

@@ -3,7 +3,7 @@ package attack
 import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // planter watches distant sections for new keys, as any client may, and brings each to its fellows before mail

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/kv"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
 func serially(n int, do func(int)) {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/env"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 

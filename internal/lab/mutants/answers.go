@@ -6,17 +6,17 @@ func answerMutants() []mutant {
 	return []mutant{
 		{
 			"answers: an unsigned refusal counts as the member's",
-			"internal/api/remote/via.go", "refused && m != nil &&", "refused && false &&",
+			"internal/daemon/api/remote/via.go", "refused && m != nil &&", "refused && false &&",
 			client("ByRefusingAnotherCall"), "was given up",
 		},
 		{
 			"answers: a member's word needs no signature",
-			"internal/api/remote/via.go", "if m == nil || len(signature)", "if true || len(signature)",
+			"internal/daemon/api/remote/via.go", "if m == nil || len(signature)", "if true || len(signature)",
 			client("CanSpeakForTheMembers"), "complete and empty",
 		},
 		{
 			"answers: a run is skipped by another stream's cursor",
-			"internal/clientcore/inbox.go", "return m.Stream != stream })", "return false })",
+			"internal/protocol/clientcore/inbox.go", "return m.Stream != stream })", "return false })",
 			client("AsAnotherStreams"), "complete and empty",
 		},
 		{
@@ -31,13 +31,13 @@ func answerMutants() []mutant {
 		},
 		{
 			"answers: one member's mail keeps a drain from the others",
-			"internal/clientcore/read_policy.go", "d.m.now.Sub(first) >= longestTurn", "d.m.now.Sub(first) < 0",
+			"internal/protocol/clientcore/read_policy.go", "d.m.now.Sub(first) >= longestTurn", "d.m.now.Sub(first) < 0",
 			simulated("KeepAReaderToItself"), "the reader has 0",
 		},
 		{
 			"answers: a member that only witnesses lists a mailbox",
-			"internal/mailbox/list.go", "mb.Serves(recipient)\n\town, serving := mb.Atlas.Serving()", "mb.reads(recipient)\n\town, serving := mb.Atlas.Own(), true",
-			suite{pkg: "./internal/core", tests: "DoNotListAMailboxAsEmpty"}, "list the mailbox as empty",
+			"internal/protocol/mailbox/list.go", "mb.Serves(recipient)\n\town, serving := mb.Atlas.Serving()", "mb.reads(recipient)\n\town, serving := mb.Atlas.Own(), true",
+			suite{pkg: "./internal/protocol/core", tests: "DoNotListAMailboxAsEmpty"}, "list the mailbox as empty",
 		},
 		{
 			"answers: the first quorum settles a listing",
@@ -56,7 +56,7 @@ func answerMutants() []mutant {
 		},
 		{
 			"answers: a rule is taken for mail",
-			"internal/clientcore/inbox.go", "if stream.IsRule() {", "if false {",
+			"internal/protocol/clientcore/inbox.go", "if stream.IsRule() {", "if false {",
 			client("PassARuleOff"), "was given the rule",
 		},
 	}

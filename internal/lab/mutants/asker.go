@@ -5,9 +5,9 @@ func forkedAsker() []mutant {
 	const add, rule = "chain/add.go", "next = u.absorbedYield(h)"
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
-		"middleman: a node answers wherever it was dialled", "internal/transport/endpoints.go",
+		"middleman: a node answers wherever it was dialled", "internal/daemon/transport/endpoints.go",
 		"serverName(endpoint) == name", "true",
-		suite{pkg: "./internal/node", tests: "TestACapturedSectionCannotSay"}, "through the middleman",
+		suite{pkg: "./internal/daemon/node", tests: "TestACapturedSectionCannotSay"}, "through the middleman",
 	}, {
 		"two trails: one is kept through a move", "chain/verifier.go",
 		"if home != v.home {", "if false {",
@@ -31,7 +31,7 @@ func forkedAsker() []mutant {
 	}, {
 		"forked asker: its absorbed yield is not followed", add,
 		rule, "next = nil",
-		suite{pkg: "./internal/core", tests: "TestThoseWhoHearOfTheAskersForkFirst"}, "to the sibling ends in",
+		suite{pkg: "./internal/protocol/core", tests: "TestThoseWhoHearOfTheAskersForkFirst"}, "to the sibling ends in",
 	}, {
 		"forked asker: any yield is followed once one is absorbed", add,
 		"yield := v.pool.byDigest[absorption.Half.Yield]", "for _, c := range v.pool.from[h.Ref.ID] {\nif c.Kind == Yield {\nreturn c\n}\n}\nvar yield *candidate",

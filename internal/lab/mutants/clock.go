@@ -2,7 +2,7 @@ package main
 
 // clockMutants returns the bugs by which a step of the wall clock does lasting harm.
 func clockMutants() []mutant {
-	const clock = "internal/core/clock.go"
+	const clock = "internal/protocol/core/clock.go"
 	return []mutant{{
 		"clock: a step counts as time that has passed", clock,
 		"max(moved-set, 0)", "max(moved, 0)",
@@ -10,7 +10,7 @@ func clockMutants() []mutant {
 	}, {
 		"clock: a step does not age nonces", clock,
 		"AgeNonces(moved.Abs())", "AgeNonces(elapsed)",
-		suite{pkg: "./internal/core", tests: "TestAnOldNonce"}, "gave a share",
+		suite{pkg: "./internal/protocol/core", tests: "TestAnOldNonce"}, "gave a share",
 	}, {
 		"clock: a client goes back on any checkpoint", "chain/clock.go",
 		"answer.For == asked", "(answer.For == asked || true)",
@@ -20,35 +20,35 @@ func clockMutants() []mutant {
 		" || !Millis(v.Clock(now)).Equal(c.Ahead)", "",
 		inPackage("vectors", "TestAttackVectors/nothing_that_is_replayed"), "kept back: the verdict",
 	}, {
-		"clock: a new client believes its own", "internal/clientcore/machine.go",
+		"clock: a new client believes its own", "internal/protocol/clientcore/machine.go",
 		"m.trust.untimed = m.trust.head()", "_ = m.trust.head()",
 		suite{pkg: "./client", tests: "TestAReplayedCheckpoint"}, "expired a month ago counts",
 	}, {
-		"clock: a node passes on each challenge at once", "internal/trust/clock.go",
+		"clock: a node passes on each challenge at once", "internal/protocol/trust/clock.go",
 		"b.asking || len(b.next) == 0", "len(b.next) == 0",
-		suite{pkg: "./internal/core", tests: "TestOneHostsChallenges"}, "a new client is answered by",
+		suite{pkg: "./internal/protocol/core", tests: "TestOneHostsChallenges"}, "a new client is answered by",
 	}, {
-		"clock: a node bundles wrong times with right ones", "internal/trust/clock.go",
+		"clock: a node bundles wrong times with right ones", "internal/protocol/trust/clock.go",
 		"bandOf(request.Challenge.Time.Sub(t.env.Now),", "bandOf(0,",
-		inPackage("core", "TestChallengesWithWrongTimes"), "a new client is answered by",
+		inPackage("protocol/core", "TestChallengesWithWrongTimes"), "a new client is answered by",
 	}, {
 		"clock: a client takes a bundle that does not cover its time", "chain/bundle.go",
 		"c.Time.Before(a.Earliest) || c.Time.After(a.Latest)", "false",
 		inPackage("vectors", "TestAttackVectors/a_clock_is_confirmed_in"), "but not its time: the verdict",
 	}, {
-		"clock: anchors confirm a bundle by its first time", "internal/trust/clock.go",
+		"clock: anchors confirm a bundle by its first time", "internal/protocol/trust/clock.go",
 		" && agrees(b.Latest)", "",
-		inPackage("core", "TestAnchorsConfirm"), "is confirmed: true",
+		inPackage("protocol/core", "TestAnchorsConfirm"), "is confirmed: true",
 	}, {
-		"clock: anchors confirm any time", "internal/trust/clock.go",
+		"clock: anchors confirm any time", "internal/protocol/trust/clock.go",
 		"t.env.Now.Sub(at).Abs() <= t.env.Net.Params.Skew", "true",
-		inPackage("core", "TestAnchorsConfirm"), "is confirmed: true",
+		inPackage("protocol/core", "TestAnchorsConfirm"), "is confirmed: true",
 	}, {
-		"clock: an anchor signs whatever comes with a challenge", "internal/trust/anchor.go",
+		"clock: an anchor signs whatever comes with a challenge", "internal/protocol/trust/anchor.go",
 		"t.answerBundle(from, m.Bundle)", "t.signAsAnchor(from, m.For)",
-		inPackage("core", "TestAnchorsConfirm"), "signed for a made-up key",
+		inPackage("protocol/core", "TestAnchorsConfirm"), "signed for a made-up key",
 	}, {
-		"clock: a client asks only if its own key has expired", "internal/clientcore/trust.go",
+		"clock: a client asks only if its own key has expired", "internal/protocol/clientcore/trust.go",
 		"t.verifier.Ahead(t.m.now) && !t.live(t.verifier.Head(target))", "t.verifier.Ahead(t.m.now) && !t.live(t.head())",
 		simulated("TestAClientWhoseClockWasNearlyALifetimeAhead"), "the receipt",
 	}}

@@ -4,7 +4,7 @@ package main
 func firstContact() []mutant {
 	const base = "chain/base.go"
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
-	atlas := func(tests string) suite { return suite{pkg: "./internal/atlas", tests: tests} }
+	atlas := func(tests string) suite { return suite{pkg: "./internal/protocol/atlas", tests: tests} }
 	return []mutant{{
 		"base: a start over a live key", base,
 		"return lapsed && key.Prefix", "return (lapsed || true) && key.Prefix",
@@ -22,23 +22,23 @@ func firstContact() []mutant {
 		"checkpoint == nil || checkpoint.For != key.Ref", "checkpoint == nil",
 		story("not_warranted"), "with another key's: the verdict",
 	}, {
-		"base: a start for a node that has a key of its own", "internal/atlas/base.go",
+		"base: a start for a node that has a key of its own", "internal/protocol/atlas/base.go",
 		"return !a.Settled() && !a.Anchor()", "return !a.Anchor()",
 		atlas("TestOnlyANewcomer"), "the member has started",
 	}, {
-		"base: a start for an anchor", "internal/atlas/base.go",
+		"base: a start for an anchor", "internal/protocol/atlas/base.go",
 		"return !a.Settled() && !a.Anchor()", "return !a.Settled()",
 		atlas("TestOnlyANewcomer"), "the anchor has started",
 	}, {
-		"base: a visited section's table", "internal/atlas/base.go",
+		"base: a visited section's table", "internal/protocol/atlas/base.go",
 		"	proof.Bases = nil\n", "",
 		atlas("TestANodeWithoutAPlace"), "on that section's word",
 	}, {
-		"base: no start for a client", "internal/clientcore/trust.go",
+		"base: no start for a client", "internal/protocol/clientcore/trust.go",
 		"(own || f.request.Table) &&", "f.request.Table &&",
 		simulated("TestANewClientWalks"), "the client took",
 	}, {
-		"base: no start for a newcomer", "internal/trust/fetch.go",
+		"base: no start for a newcomer", "internal/protocol/trust/fetch.go",
 		"ask.Start = ask.Checkpoint && t.mayStart(ask.Address)", "",
 		simulated("TestANewcomerIsSeated"), "it walked",
 	}, {
@@ -46,11 +46,11 @@ func firstContact() []mutant {
 		"u.follow(now, u.advancing())", "u.follow(now, u.following())",
 		atlas("TestANodeFollowsADistant"), "does not follow",
 	}, {
-		"base: an anchor that lets distant keys lapse", "internal/trust/trust.go",
+		"base: an anchor that lets distant keys lapse", "internal/protocol/trust/trust.go",
 		"	t.patrol()\n", "",
 		simulated("TestAnAnchorKeeps"), "its key of section",
 	}, {
-		"base: leavers that take the ancestry with them", "internal/membership/leave.go",
+		"base: leavers that take the ancestry with them", "internal/protocol/membership/leave.go",
 		" && m.trust.Needed()", " && false",
 		simulated("TestLeaversStay"), "lacks the ancestry",
 	}, {
@@ -90,23 +90,23 @@ func firstContact() []mutant {
 		"return key.Birth.Before(h.Expiry(u.network))", "return true",
 		story("only_once_that_has_expired"), "the real key: the verdict",
 	}, {
-		"base: a node that never asks about a rival", "internal/trust/fetch.go",
+		"base: a node that never asks about a rival", "internal/protocol/trust/fetch.go",
 		"!f.contested && t.atlas.Contested(m.Key)", "false",
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* still are",
 	}, {
-		"base: an anchor that keeps an expired rival", "internal/atlas/base.go",
+		"base: an anchor that keeps an expired rival", "internal/protocol/atlas/base.go",
 		"if key.Prefix.Contains(a.home) {", "if a.Anchor() || key.Prefix.Contains(a.home) {",
 		simulated("TestAMisledAnchorIsHealed"), "the anchor still holds",
 	}, {
-		"base: a table that keeps an expired rival", "internal/table/walk.go",
+		"base: a table that keeps an expired rival", "internal/protocol/table/walk.go",
 		"if t.replaces(key, entries, rivals) ||", "if len(rivals) < 0 ||",
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* streams have no receipt",
 	}, {
-		"base: a client that repeats its section's walk", "internal/trust/client.go",
+		"base: a client that repeats its section's walk", "internal/protocol/trust/client.go",
 		"case request.Table && t.farBehind(request, head):", "case false:",
 		simulated("TestANewClientWalks"), "the client took",
 	}, {
-		"base: a client that takes only the root, and no certificate", "internal/table/proof.go",
+		"base: a client that takes only the root, and no certificate", "internal/protocol/table/proof.go",
 		"base.Certificate = chain.ByCertificate, *certificate\n\treturn base, true", "base.Certificate = chain.ByCertificate, *certificate\n\treturn base, false",
 		simulated("TestANewClientWalks"), "the client took",
 	}, {

@@ -2,8 +2,8 @@ package main
 
 // edgeMutants are bugs between clients and nodes: in multiplexed connections, and in forwarding.
 func edgeMutants() []mutant {
-	api := func(tests string) suite { return suite{pkg: "./internal/api", tests: tests} }
-	const multiplex, forward, forwarded = "internal/api/multiplex.go", "internal/api/forward.go", "internal/api/forwarded.go"
+	api := func(tests string) suite { return suite{pkg: "./internal/daemon/api", tests: tests} }
+	const multiplex, forward, forwarded = "internal/daemon/api/multiplex.go", "internal/daemon/api/forward.go", "internal/daemon/api/forwarded.go"
 	return []mutant{
 		{
 			"edge: a multiplexed call needs no room",
@@ -47,7 +47,7 @@ func edgeMutants() []mutant {
 		},
 		{
 			"edge: a forwarder's word is the member's",
-			"internal/api/remote/via.go", "if m == nil || len(signature) ==", "if true || len(signature) ==",
+			"internal/daemon/api/remote/via.go", "if m == nil || len(signature) ==", "if true || len(signature) ==",
 			api("CannotEndADrain"), "was believed",
 		},
 	}

@@ -2,7 +2,7 @@ package main
 
 // floodMutants are bugs in the accounts of space, in recipients' rules, and in the acknowledgements of several devices.
 func floodMutants() []mutant {
-	const space, voter = "internal/space/space.go", "internal/round/voter.go"
+	const space, voter = "internal/protocol/space/space.go", "internal/protocol/round/voter.go"
 	return []mutant{{
 		"floods: a mailbox that is full for all its senders", space,
 		"max(limit-a.ledger.Mailbox(s.Recipient), share-own.unread)", "limit - a.ledger.Mailbox(s.Recipient) + 0*share",
@@ -12,11 +12,11 @@ func floodMutants() []mutant {
 		"case !known || a.Turns", "case !known && false || a.Turns",
 		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
 	}, {
-		"floods: a source that ignores a crowded section", "internal/space/outlook.go",
+		"floods: a source that ignores a crowded section", "internal/protocol/space/outlook.go",
 		"(short || o.crowded[section])", "short",
 		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
 	}, {
-		"floods: a whole run for whoever has any room", "internal/outbox/entrance.go",
+		"floods: a whole run for whoever has any room", "internal/protocol/outbox/entrance.go",
 		"fit := o.outlook.Fit(o.askedAt(s), fresh)", "fit := len(fresh)",
 		machines("KnownSendersCannot"), "a sleeper's run got",
 	}, {
@@ -24,31 +24,31 @@ func floodMutants() []mutant {
 		"a.DiskFull || a.inboxes >= closedAt*a.part()-a.part()/2", "a.DiskFull",
 		machines("AHostileMemberCannotFill"), "on a disk of",
 	}, {
-		"floods: a share holds up accepted mail", "internal/inbox/room.go",
+		"floods: a share holds up accepted mail", "internal/protocol/inbox/room.go",
 		"!in.Space.TurnsAway()", "in.Space.Room(&a.Stream) > 0",
 		machines("HeldToNoShare"), "the stranger was told",
 	}, {
-		"floods: a block hides mail that has a receipt", "internal/mailbox/reader.go",
+		"floods: a block hides mail that has a receipt", "internal/protocol/mailbox/reader.go",
 		"!ok || e.Stream.IsRule()", "!ok || e.Stream.IsRule() || mb.Space.Room(&e.Stream) == 0",
 		machines("ABlockRefuses"), "the reader got",
 	}, {
-		"floods: mail that is turned away opens the breaker", "internal/outbox/inquiry.go",
+		"floods: mail that is turned away opens the breaker", "internal/protocol/outbox/inquiry.go",
 		"e.admitted = 0", "",
 		machines("TurnedAwayOpensNo"), "the friend",
 	}, {
-		"floods: an answer that lapses in the queue", "internal/outbox/inquiry.go",
+		"floods: an answer that lapses in the queue", "internal/protocol/outbox/inquiry.go",
 		"s.answered = o.Env.Now", "",
 		machines("AnAnswerOutlasts"), "inquiries",
 	}, {
-		"floods: a relay's word that a parcel was turned away", "internal/outbox/inquiry.go",
+		"floods: a relay's word that a parcel was turned away", "internal/protocol/outbox/inquiry.go",
 		"p, ok := o.parcels[m.Token]", "p, ok := o.parcels[m.Token]\n\tif ok && !p.inquiry {\n\t\tp.offer = true\n\t}",
 		machines("ARelayCannotTake"), "was accepted",
 	}, {
-		"floods: inquiring always of one member", "internal/outbox/inquiry.go",
+		"floods: inquiring always of one member", "internal/protocol/outbox/inquiry.go",
 		"members[o.Env.Rand.IntN(len(members))]", "members[0]",
 		machines("OneMemberOfTheDestination"), "the friend",
 	}, {
-		"floods: answering anyone's inquiry", "internal/inbox/room.go",
+		"floods: answering anyone's inquiry", "internal/protocol/inbox/room.go",
 		"err == nil && in.Serves", "(err == nil || true) && in.Serves",
 		machines("AnInquiryNeeds"), "inquiry 0 was answered",
 	}, {
@@ -60,31 +60,31 @@ func floodMutants() []mutant {
 		"a.opens(sender, a.part()/4)", "a.opens(sender, a.part())",
 		machines("OneMemberCannotKeepKnown"), "the known sender",
 	}, {
-		"disks: a full disk takes more outboxes", "internal/outbox/entrance.go",
+		"disks: a full disk takes more outboxes", "internal/protocol/outbox/entrance.go",
 		"case o.Space.DiskFull:", "case false:",
 		machines("WhoseDisksAreFull"), "out of the full section",
 	}, {
-		"disks: a closing state that does not fit", "internal/membership/closing.go",
+		"disks: a closing state that does not fit", "internal/protocol/membership/closing.go",
 		"r.overfills && int(round)", "false && int(round)",
 		machines("FellowsDisks"), "an honest member is allowed",
 	}, {
-		"disks: a sweep takes a loose body that its box holds", "internal/stream/version.go",
+		"disks: a sweep takes a loose body that its box holds", "internal/protocol/stream/version.go",
 		"e == nil || !e.holdsNumber(at.Number)", "e == nil || true",
-		inPackage("stream", "NeverFinished"), "finished: true",
+		inPackage("protocol/stream", "NeverFinished"), "finished: true",
 	}, {
-		"disks: a sweep takes a loose body that a tree names", "internal/stream/version.go",
+		"disks: a sweep takes a loose body that a tree names", "internal/protocol/stream/version.go",
 		"\t\t\tif named() {", "\t\t\tif false {",
-		inPackage("stream", "OutliveTheirRelease"), "committed bodies should stay",
+		inPackage("protocol/stream", "OutliveTheirRelease"), "committed bodies should stay",
 	}, {
-		"disks: a clean stop leaves the log as the only copy", "internal/store/store.go",
+		"disks: a clean stop leaves the log as the only copy", "internal/daemon/store/store.go",
 		"s.turn.Empty() && s.flushed.Load()", "false && s.flushed.Load()",
-		inPackage("store", "LostItsEnd"), "the store opens with",
+		inPackage("daemon/store", "LostItsEnd"), "the store opens with",
 	}, {
-		"floods: keeping the bodies of a fork", "internal/outbox/outbox.go",
+		"floods: keeping the bodies of a fork", "internal/protocol/outbox/outbox.go",
 		"o.voidForks()", "",
 		machines("BodiesOfAForkedOutbox"), "the outbox holds",
 	}, {
-		"floods: any number of outboxes", "internal/outbox/entrance.go",
+		"floods: any number of outboxes", "internal/protocol/outbox/entrance.go",
 		"entry.Empty() && !o.Space.MayOpen(entry.Stream.Sender)", "false",
 		machines("FreshIdentitiesCannotKeep"), "strangers have opened",
 	}, {
@@ -92,23 +92,23 @@ func floodMutants() []mutant {
 		" && AddressOf(s.Sender) == s.Recipient", "",
 		machines("ABlockRefuses"), "the reader got|the friend",
 	}, {
-		"floods: a dead section uses up the entrance", "internal/allowance/allowance.go",
+		"floods: a dead section uses up the entrance", "internal/protocol/allowance/allowance.go",
 		"b.bound[destination].under(", "own.under(",
-		inPackage("allowance", "ADeadSection"), "the entrance is open",
+		inPackage("protocol/allowance", "ADeadSection"), "the entrance is open",
 	}, {
 		"devices: one speaks for all", "mail/ack.go",
 		"if !a.Complete() {", "if false {",
 		machines("UntilEveryDevice"), "a member holds",
 	}, {
-		"devices: taking an acknowledgement unchecked", "internal/stream/devices.go",
+		"devices: taking an acknowledgement unchecked", "internal/protocol/stream/devices.go",
 		"ack.CheckDevice(l.net) != nil", "false",
 		machines("UntilEveryDevice"), "is served",
 	}, {
-		"devices: one list's acknowledgement counts in the next", "internal/stream/devices.go",
+		"devices: one list's acknowledgement counts in the next", "internal/protocol/stream/devices.go",
 		"return part.Device == device })", "return part.Device.Number == device.Number && part.Device.Of == device.Of })",
 		machines("InheritsNoAck"), "is served",
 	}, {
-		"devices: a member takes an old list from a fellow", "internal/mailbox/ack.go",
+		"devices: a member takes an old list from a fellow", "internal/protocol/mailbox/ack.go",
 		"ack.Device) != nil: // it may be from", "ack.Device) != nil && false: // it may be from",
 		machines("RefuseAnOldList"), "is served",
 	}, {
@@ -116,20 +116,20 @@ func floodMutants() []mutant {
 		"rules); admits(&others, given.Number)", "rules); admits(&others, given.Number) || true",
 		suite{pkg: "./client", tests: "Devices/FirstReadersRace"}, "FAIL",
 	}, {
-		"devices: a refused reader signs the same for another member", "internal/clientcore/read_device.go",
+		"devices: a refused reader signs the same for another member", "internal/protocol/clientcore/read_device.go",
 		"if news && in.standing == placed", "if false && news && in.standing == placed",
 		suite{pkg: "./client", tests: "Devices/RunningReader"}, "FAIL",
 	}, {
-		"devices: a reader skips what another has acknowledged", "internal/clientcore/inbox.go",
+		"devices: a reader skips what another has acknowledged", "internal/protocol/clientcore/inbox.go",
 		"case ack.Device == device:", "case ack.Device == device || true:",
 		suite{pkg: "./client", tests: "BadMembersCannotChange/skips_with_one"}, "FAIL",
 	}, {
-		"floods: a head that was discarded on a member's word excuses later mail", "internal/clientcore/inbox.go",
+		"floods: a head that was discarded on a member's word excuses later mail", "internal/protocol/clientcore/inbox.go",
 		"ack.Position != start:", "ack.Position.Number < start.Number:",
 		suite{pkg: "./client", tests: "DiscardExcusesNo"}, "FAIL",
 	}, {
-		"floods: the end of a run is stored without its start", "internal/stream/apply.go",
+		"floods: the end of a run is stored without its start", "internal/protocol/stream/apply.go",
 		"fresh = append(fresh, at)", "l.restore(slot, at, m)",
-		suite{pkg: "./internal/core", tests: "NeverComeWhole"}, "on a disk of",
+		suite{pkg: "./internal/protocol/core", tests: "NeverComeWhole"}, "on a disk of",
 	}}
 }

@@ -2,21 +2,21 @@ package main
 
 // horizonMutants returns the bugs by which a section closes a stream without need, or opens a closed one again.
 func horizonMutants() []mutant {
-	third, closed := inPackage("core", "TestAThirdClosesNoStream"), simulated("TestAClosedStreamStaysClosed")
+	third, closed := inPackage("protocol/core", "TestAThirdClosesNoStream"), simulated("TestAClosedStreamStaysClosed")
 	return []mutant{{
-		"horizon: one member's shortage is enough", "internal/space/shortage.go",
+		"horizon: one member's shortage is enough", "internal/protocol/space/shortage.go",
 		"len(wanted)-roster.Witnesses()", "len(wanted)-1",
 		third, "one member has had the stream closed",
 	}, {
-		"horizon: members attest a stream that is open", "internal/round/closing.go",
+		"horizon: members attest a stream that is open", "internal/protocol/round/closing.go",
 		" && r.ledger.ClosedUnderParent(item.Stream)", "",
 		third, "false claims got",
 	}, {
-		"horizon: a merge drops the sibling's", "internal/repair/horizon.go",
+		"horizon: a merge drops the sibling's", "internal/protocol/repair/horizon.go",
 		"theirs.Within(r.ledger.FurthestHorizon(birth))", "theirs.Within(stream.Horizon{})",
 		closed, "a restored sender was told",
 	}, {
-		"horizon: a split drops it", "internal/repair/repair.go",
+		"horizon: a split drops it", "internal/protocol/repair/repair.go",
 		"Last: stream.HorizonKey", "Last: table.Range.Last",
 		closed, "a restored sender was told",
 	}}

@@ -3,53 +3,53 @@ package main
 // darkBugs are in the searches for a destination's members. ONLY=dark: picks them.
 func darkBugs() []mutant {
 	return []mutant{{
-		"dark: every offer goes by the relays", "internal/outbox/search.go",
+		"dark: every offer goes by the relays", "internal/protocol/outbox/search.go",
 		"if !p.withheld {", "if true {",
-		inPackage("core", "OneOfferForEachDarkSection"), "turns cost",
+		inPackage("protocol/core", "OneOfferForEachDarkSection"), "turns cost",
 	}, {
-		"dark: every question of a turn is of the widest", "internal/outbox/search.go",
+		"dark: every question of a turn is of the widest", "internal/protocol/outbox/search.go",
 		"case sought == 1:", "case sought > 0:",
-		inPackage("core", "OneOfferForEachDarkSection"), "turns cost",
+		inPackage("protocol/core", "OneOfferForEachDarkSection"), "turns cost",
 	}, {
-		"dark: a turn widens only one search", "internal/outbox/search.go",
+		"dark: a turn widens only one search", "internal/protocol/outbox/search.go",
 		"maxWidened = 4, 10", "maxWidened = 4, 1",
-		inPackage("core", "BehindAHostileLeader"), "the message took",
+		inPackage("protocol/core", "BehindAHostileLeader"), "the message took",
 	}, {
-		"dark: a lone search is no wider", "internal/outbox/search.go",
+		"dark: a lone search is no wider", "internal/protocol/outbox/search.go",
 		"effort = trust.Widest", "effort = trust.Guarded",
-		inPackage("core", "OnlyTheWidestQuestion"), "missing after 30 s",
+		inPackage("protocol/core", "OnlyTheWidestQuestion"), "missing after 30 s",
 	}}
 }
 
 // hotBugs are in crews, lanes and the choice of ways. ONLY=hot: picks them.
 func hotBugs() []mutant {
 	return []mutant{{
-		"hot: every parcel passes the leader", "internal/relay/next.go",
+		"hot: every parcel passes the leader", "internal/protocol/relay/next.go",
 		"if packet.Lane > 0 {", "if false {",
-		inPackage("core", "AHotSectionShares"), "not just its share",
+		inPackage("protocol/core", "AHotSectionShares"), "not just its share",
 	}, {
-		"hot: a source keeps a lane that loses its parcels", "internal/outbox/lanes.go",
+		"hot: a source keeps a lane that loses its parcels", "internal/protocol/outbox/lanes.go",
 		"o.drawLane(), changed", "l.number, changed",
-		inPackage("core", "LeavesAHelper"), "the same helper",
+		inPackage("protocol/core", "LeavesAHelper"), "the same helper",
 	}, {
-		"hot: a queue is taken for loss", "internal/outbox/retransmit.go",
+		"hot: a queue is taken for loss", "internal/protocol/outbox/retransmit.go",
 		"if o.queued(e) {", "if false {",
-		inPackage("core", "AQueueAtAHelper"), "offers after",
+		inPackage("protocol/core", "AQueueAtAHelper"), "offers after",
 	}, {
-		"hot: a helper can hold a parcel for good", "internal/outbox/lanes.go",
+		"hot: a helper can hold a parcel for good", "internal/protocol/outbox/lanes.go",
 		"queuedTimeouts = 4", "queuedTimeouts = 400",
-		inPackage("core", "AQueueAtAHelper"), "0 offers after",
+		inPackage("protocol/core", "AQueueAtAHelper"), "0 offers after",
 	}, {
-		"hot: a parcel that is overtaken counts as queued", "internal/outbox/lanes.go",
+		"hot: a parcel that is overtaken counts as queued", "internal/protocol/outbox/lanes.go",
 		" && l.left.Sub(left) < reordering", "",
-		inPackage("core", "IsOvertakenIsOffered"), "there were 0 offers",
+		inPackage("protocol/core", "IsOvertakenIsOffered"), "there were 0 offers",
 	}, {
-		"hot: a late helper loses its lanes", "internal/leader/crew.go",
+		"hot: a late helper loses its lanes", "internal/protocol/leader/crew.go",
 		"helperTimeouts = 4", "helperTimeouts = 0",
-		inPackage("core", "SlowToConfirm"), "other members",
+		inPackage("protocol/core", "SlowToConfirm"), "other members",
 	}, {
-		"hot: any way will do", "internal/relay/next.go",
+		"hot: any way will do", "internal/protocol/relay/next.go",
 		"tripStep = 20 * time.Millisecond", "tripStep = time.Hour",
-		inPackage("core", "NearerOfTwoWays"), "far away",
+		inPackage("protocol/core", "NearerOfTwoWays"), "far away",
 	}}
 }

@@ -2,13 +2,13 @@ package main
 
 // judgeMutants each break one rule by which the destination judges which message has a number.
 func judgeMutants() []mutant {
-	const doubt, voter, stranded = "internal/repair/doubt.go", "internal/round/voter.go", "internal/atlas/stranded.go"
+	const doubt, voter, stranded = "internal/protocol/repair/doubt.go", "internal/protocol/round/voter.go", "internal/protocol/atlas/stranded.go"
 	return []mutant{{
 		"judge: passing over an expired receipt without a doubt", doubt,
 		"r.ledger.Suspect(w.to.Stream)", "",
 		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
 	}, {
-		"judge: catching up without those who could raise a doubt", "internal/repair/survey.go",
+		"judge: catching up without those who could raise a doubt", "internal/protocol/repair/survey.go",
 		"r.scan(from, m.Root)", "",
 		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
 	}, {
@@ -24,43 +24,43 @@ func judgeMutants() []mutant {
 		" && !evidence.Provisional", "",
 		machines("TestAnInboxSignsForNoProvisionalRival"), "it votes: true",
 	}, {
-		"judge: no provisional round for voters in doubt", "internal/round/round.go",
+		"judge: no provisional round for voters in doubt", "internal/protocol/round/round.go",
 		"round.requests[o.Item].doubted = true", "",
 		machines("TestAnOutboxInDoubtDelivers"), "it is not delivered",
 	}, {
-		"judge: a provisional rival wins a sync", "internal/repair/disputes.go",
+		"judge: a provisional rival wins a sync", "internal/protocol/repair/disputes.go",
 		"case c.Purpose != Adopt && r.provisional(joined)", "case false && r.provisional(joined)",
 		machines("TestProvisionalMailTakesThePlace"), "a sync has replaced the mail",
 	}, {
-		"judge: a provisional rival wins a handover", "internal/repair/lapsed.go",
+		"judge: a provisional rival wins a handover", "internal/protocol/repair/lapsed.go",
 		" || r.provisional(record)", "",
 		machines("TestProvisionalMailTakesThePlace"), "after a handover",
 	}, {
-		"judge: a provisional rival outlasts a root", "internal/repair/want.go",
+		"judge: a provisional rival outlasts a root", "internal/protocol/repair/want.go",
 		"r.provisional(own) && ", "false && ",
 		machines("TestProvisionalMailTakesThePlace"), "after a handover",
 	}, {
-		"judge: a root keeps a bare receipt that nobody witnesses", "internal/repair/scales.go",
+		"judge: a root keeps a bare receipt that nobody witnesses", "internal/protocol/repair/scales.go",
 		"s.choices(s.founded(reported))", "s.choices(reported)",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "no more receipts|no handover|knows nothing",
 	}, {
-		"judge: voting for a bare receipt that nobody witnesses", "internal/repair/quarantine.go",
+		"judge: voting for a bare receipt that nobody witnesses", "internal/protocol/repair/quarantine.go",
 		" && outbox.Held() > 0", "",
 		machines("TestAMemberVotesForAReceiptInDoubt"), "it votes: true",
 	}, {
-		"judge: taking back a bare receipt that is live", "internal/repair/scales.go",
+		"judge: taking back a bare receipt that is live", "internal/protocol/repair/scales.go",
 		" && s.Lapsed(record)", "",
 		machines("TestAMemberLetsAStateTakeBack"), "it votes: true",
 	}, {
-		"judge: nothing before a receipt, bare or not, comes from the call", "internal/outbox/parcel.go",
+		"judge: nothing before a receipt, bare or not, comes from the call", "internal/protocol/outbox/parcel.go",
 		"m.Messages = e.withEarlier(g.after, m.Messages)", "",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "no more receipts",
 	}, {
-		"judge: a drain that does not name what is withheld", "internal/mailbox/reader.go",
+		"judge: a drain that does not name what is withheld", "internal/protocol/mailbox/reader.go",
 		", Withheld: r.withheld}", "}",
 		machines("TestForgedMailOfAForkedStream"), "names 0 streams",
 	}, {
-		"judge: a drain is complete though mail is withheld", "internal/clientcore/read_policy.go",
+		"judge: a drain is complete though mail is withheld", "internal/protocol/clientcore/read_policy.go",
 		" && d.named[m] == nil", "",
 		suite{pkg: "./client", tests: "TestADrainIsCompleteButFor"}, "the drain ends with",
 	}, {
@@ -72,7 +72,7 @@ func judgeMutants() []mutant {
 		"return a.certified(keys[i], expired)", "return nil",
 		machines("TestANeighbourCertifiesOnly"), "it votes: true",
 	}, {
-		"judge: an inbox believes a neighbour of a source that lives", "internal/atlas/table.go",
+		"judge: an inbox believes a neighbour of a source that lives", "internal/protocol/atlas/table.go",
 		"if a.displaces(attestation) {", "if false {",
 		machines("TestAnInboxTakesNoNeighboursCertificate"), "records the mail",
 	}}

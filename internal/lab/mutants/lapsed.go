@@ -2,10 +2,10 @@ package main
 
 // lapsedMutants each break one rule on evidence whose key has expired.
 func lapsedMutants() []mutant {
-	const lapsed, disputes, scales = "internal/repair/lapsed.go", "internal/repair/disputes.go", "internal/repair/scales.go"
+	const lapsed, disputes, scales = "internal/protocol/repair/lapsed.go", "internal/protocol/repair/disputes.go", "internal/protocol/repair/scales.go"
 	voting, sparing := machines("TestAMemberVotesForNoStateThatErases"), machines("TestReceiptsThatHaveExpired")
 	return []mutant{{
-		"lapsed: voting for a release that is in doubt", "internal/repair/want.go",
+		"lapsed: voting for a release that is in doubt", "internal/protocol/repair/want.go",
 		"c.unkept = append(c.unkept, w.slot)", "",
 		voting, "it votes: true",
 	}, {
@@ -13,7 +13,7 @@ func lapsedMutants() []mutant {
 		"return count >= s.Roster.Witnesses()", "return count >= 1",
 		voting, "it votes: true",
 	}, {
-		"lapsed: counting one report twice", "internal/membership/proposal.go",
+		"lapsed: counting one report twice", "internal/protocol/membership/proposal.go",
 		"if seats.Has(r.Seat) {", "if false {",
 		voting, "it votes: true",
 	}, {
@@ -21,7 +21,7 @@ func lapsedMutants() []mutant {
 		"seen[d.Key] = true; r.weak(joined, r.soon()) {", "seen[d.Key] = true; false {",
 		sparing, "and holds the messages after",
 	}, {
-		"lapsed: catching up on an expired receipt", "internal/repair/want.go",
+		"lapsed: catching up on an expired receipt", "internal/protocol/repair/want.go",
 		"c.Purpose == CatchUp && evidence.Box == mail.Inbox", "false",
 		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
 	}, {
@@ -41,11 +41,11 @@ func lapsedMutants() []mutant {
 		"case joined.Box == mail.Inbox && destroys(", "case false && destroys(",
 		machines("TestMembersThatCopyARival"), "has caught up on the rival",
 	}, {
-		"lapsed: signing for hearsay", "internal/round/voter.go",
+		"lapsed: signing for hearsay", "internal/protocol/round/voter.go",
 		"if position.Number > e.Witnessed().Number {", "if position.Number > e.Head.Number {",
 		machines("TestAMemberSignsForNoHearsay"), "it signs a receipt",
 	}, {
-		"lapsed: a receipt for the rival of what an inbox holds", "internal/round/voter.go",
+		"lapsed: a receipt for the rival of what an inbox holds", "internal/protocol/round/voter.go",
 		"known {\n\t\treturn held == position", "known && held == position {\n\t\treturn true",
 		machines("TestAMemberSignsNoReceiptForTheRival"), "message 1 it signs a receipt: true",
 	}, {
@@ -73,23 +73,23 @@ func lapsedMutants() []mutant {
 		"s.Roster.Witnesses() + 1 }", "s.Roster.Witnesses() }",
 		suite{pkg: "./model", tests: "TestNoStateThatSatisfiesAQuorumLosesMail"}, "is taken for",
 	}, {
-		"forgotten: a receipt for a rival of acknowledged mail", "internal/inbox/forgotten.go",
+		"forgotten: a receipt for a rival of acknowledged mail", "internal/protocol/inbox/forgotten.go",
 		"if in.Ledger.Holds(inbox, certificate.Position) || ", "if true || ",
 		machines("TestARivalOfAForgottenMessage"), "the rival has a receipt",
 	}, {
-		"forgotten: no receipt for hearsay that was acknowledged", "internal/stream/hearsay.go",
+		"forgotten: no receipt for hearsay that was acknowledged", "internal/protocol/stream/hearsay.go",
 		"seen.Number >= s.Released.Number {", "true {",
 		machines("TestAStreamGoesOnThoughFewRemember"), "the next message is refused",
 	}, {
-		"forgotten: a receipt for hearsay beyond the acknowledgement", "internal/round/voter.go",
+		"forgotten: a receipt for hearsay beyond the acknowledgement", "internal/protocol/round/voter.go",
 		"position == e.Vouched() && e.Ack != nil && e.Ack.Position == position", "e.Ack != nil",
 		machines("TestOfHearsayAMemberSignsOnly"), "message 6 it signs a receipt: true",
 	}, {
-		"forgotten: no answer to a longer rival", "internal/inbox/parcel.go",
+		"forgotten: no answer to a longer rival", "internal/protocol/inbox/parcel.go",
 		"case errors.Is(err, mail.ErrConflict) && ", "case false && errors.Is(err, mail.ErrConflict) && ",
 		machines("TestARivalOfAForgottenMessage"), "the rival is accepted",
 	}, {
-		"lapsed: passing over all evidence under an expired key", "internal/repair/want.go",
+		"lapsed: passing over all evidence under an expired key", "internal/protocol/repair/want.go",
 		"careful := c.mends() ||", "careful := c.mends() || !r.atlas.Live(r.atlas.Own().Key) ||",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
@@ -109,7 +109,7 @@ func lapsedMutants() []mutant {
 		"0, !forgot && !r.surveyed, uint64(0)", "0, false, uint64(0)",
 		machines("TestAMemberBelievesNoExpiredReceipt/own"), "the messages after 2",
 	}, {
-		"lapsed: never going back for disputed mail", "internal/repair/survey.go",
+		"lapsed: never going back for disputed mail", "internal/protocol/repair/survey.go",
 		"r.revisit(s)", "",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
@@ -117,43 +117,43 @@ func lapsedMutants() []mutant {
 		"delete(r.disputed, member)", "",
 		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
 	}, {
-		"reclaim: never asking a source again", "internal/repair/orphans.go",
+		"reclaim: never asking a source again", "internal/protocol/repair/orphans.go",
 		"r.Question(w.to.Stream, w.to.Head)", "",
 		machines("TestAnEvictedMemberKeepsMail"), "nodes hold the message",
 	}, {
-		"reclaim: sweeping away what a root lacks", "internal/repair/repair.go",
+		"reclaim: sweeping away what a root lacks", "internal/protocol/repair/repair.go",
 		"r.offered, r.orphans(), ", "r.offered, ",
 		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}, {
-		"reclaim: dropping the other half's mail unasked", "internal/membership/leave.go",
+		"reclaim: dropping the other half's mail unasked", "internal/protocol/membership/leave.go",
 		" || keep == t.Prefix && m.bequeath()", "",
 		machines("TestAMemberHandsMailThatTheRootLacks"), "0 nodes of the recipient's half",
 	}, {
-		"reclaim: passing over accepted mail", "internal/repair/want.go",
+		"reclaim: passing over accepted mail", "internal/protocol/repair/want.go",
 		"trimToOwed(w.to, w.from)", "",
 		machines("TestAnEvictedMemberHandsBackAccepted"), "is not delivered",
 	}, {
-		"reclaim: certifying again only what has had its receipt", "internal/outbox/recertify.go",
+		"reclaim: certifying again only what has had its receipt", "internal/protocol/outbox/recertify.go",
 		"m.Position.Number == 0 || ", "m.Position.Number == 0 || m.Position.Number > e.Released.Number || ",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is member",
 	}, {
-		"reclaim: a founding reserve offers its mail", "internal/membership/bequest.go",
+		"reclaim: a founding reserve offers its mail", "internal/protocol/membership/bequest.go",
 		"return key.Roster.Has(m.env.Self.Key)", "return key.Roster.Has(m.env.Self.Key) || slices.Contains(m.Held, ref)",
 		machines("TestAFoundingReserve"), "members that ignore it",
 	}, {
-		"reclaim: all or nothing of a forked stream", "internal/repair/orphans.go",
+		"reclaim: all or nothing of a forked stream", "internal/protocol/repair/orphans.go",
 		"r.takePart(c, w)", "",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is knocking",
 	}, {
-		"reclaim: leaving with mail that the root lacks", "internal/membership/leave.go",
+		"reclaim: leaving with mail that the root lacks", "internal/protocol/membership/leave.go",
 		"case m.leaving && over && len(m.successors()) > 0:", "case false:",
 		machines("TestAMemberThatLeavesHandsOn"), "the holder is left",
 	}, {
-		"hearsay: in place of a chain that the member has signed for", "internal/repair/disputes.go",
+		"hearsay: in place of a chain that the member has signed for", "internal/protocol/repair/disputes.go",
 		"if r.adjoins(live, record) || !forgot && record.Certified.Number == 0 && r.ledger.Holds(live, record.Released) {", "if false {",
 		machines("TestALeaderCannotTakeAStreamBack"), "has forgotten four messages",
 	}, {
-		"disks: copying all that a sibling names", "internal/repair/copy.go",
+		"disks: copying all that a sibling names", "internal/protocol/repair/copy.go",
 		"c.Purpose == Mirror && r.space.Overrun(c.bytes)", "false",
 		machines("TestACapturedSiblingFillsNoDisk"), "an honest member is allowed",
 	}}

@@ -2,7 +2,7 @@ package main
 
 // moves returns the bugs that break a rule of finding nodes that have moved.
 func moves() []mutant {
-	const directory, move = "internal/directory/directory.go", "chain/move.go"
+	const directory, move = "internal/protocol/directory/directory.go", "chain/move.go"
 	replays := simulated("TestForgedAndReplayedMoves")
 	return []mutant{{
 		"move: a node takes a forgery", directory,
@@ -33,11 +33,11 @@ func moves() []mutant {
 		"ours != nil && move.Listed.Key != d.env.Self.Key", "ours != nil && false",
 		simulated("TestManyMoveAtOnce/one_more"), "looks for",
 	}, {
-		"move: a handover lists nobody anew", "internal/membership/proposal.go",
+		"move: a handover lists nobody anew", "internal/protocol/membership/proposal.go",
 		"		p.relist(next.Members)\n", "",
 		replays, "still holds a move",
 	}, {
-		"move: a distant section ignores them", "internal/trust/locate.go",
+		"move: a distant section ignores them", "internal/protocol/trust/locate.go",
 		"l.moves.Apply(l.census.Members)", "l.census.Members",
 		simulated("TestADistantSectionFinds"), "the receipt",
 	}, {
@@ -45,7 +45,7 @@ func moves() []mutant {
 		" && m.Signed(n) {", " {",
 		suite{pkg: "./chain", tests: "TestMergeOfMoves"}, "forged",
 	}, {
-		"move: a client never asks an anchor", "internal/clientcore/refresh.go",
+		"move: a client never asks an anchor", "internal/protocol/clientcore/refresh.go",
 		"if len(s.anchors) == 0 ||", "if len(s.anchors) >= 0 ||",
 		simulated("TestAClientGetsPast"), "the client to find the members",
 	}}

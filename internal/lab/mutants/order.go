@@ -3,28 +3,28 @@ package main
 // orderMutants are ways to read a sender's mail out of order or again, or to tell a restored sender a false outcome.
 func orderMutants() []mutant {
 	client := func(tests string) suite { return suite{pkg: "./client", tests: tests} }
-	const rank, order, recall = "internal/clientcore/rank.go", "internal/clientcore/read_order.go", "internal/clientcore/read_recall.go"
-	const history = "internal/clientcore/history.go"
+	const rank, order, recall = "internal/protocol/clientcore/rank.go", "internal/protocol/clientcore/read_order.go", "internal/protocol/clientcore/read_recall.go"
+	const history = "internal/protocol/clientcore/history.go"
 	return []mutant{
 		{
 			"order: a voter lets a new stream overtake accepted mail",
-			"internal/stream/others.go", "return other != e.Stream &&", "return false &&",
-			inPackage("core", "ALiarHasNoNewStream"), "members vote for the new stream",
+			"internal/protocol/stream/others.go", "return other != e.Stream &&", "return false &&",
+			inPackage("protocol/core", "ALiarHasNoNewStream"), "members vote for the new stream",
 		},
 		{
 			"order: a member lets a new stream overtake accepted mail",
-			"internal/stream/others.go", "box.Certified.Number > 0", "false",
-			inPackage("core", "WhileAcceptedMailIsSlow"), "is told",
+			"internal/protocol/stream/others.go", "box.Certified.Number > 0", "false",
+			inPackage("protocol/core", "WhileAcceptedMailIsSlow"), "is told",
 		},
 		{
 			"order: a member takes any rank with a receipt",
-			"internal/stream/apply.go", " && l.topSigned(u)", "",
-			inPackage("core", "ForgeASendersRank"), "a member has the rank",
+			"internal/protocol/stream/apply.go", " && l.topSigned(u)", "",
+			inPackage("protocol/core", "ForgeASendersRank"), "a member has the rank",
 		},
 		{
 			"order: a member copies any rank",
-			"internal/repair/want.go", "Top == live.Top ||", "Top != live.Top ||",
-			inPackage("core", "ForgeASendersRank"), "a member has the rank",
+			"internal/protocol/repair/want.go", "Top == live.Top ||", "Top != live.Top ||",
+			inPackage("protocol/core", "ForgeASendersRank"), "a member has the rank",
 		},
 		{
 			"order: a reader believes one member that a stream is untouched",
@@ -33,13 +33,13 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a reader goes by a certificate while older mail is unread",
-			"internal/clientcore/read_survey.go", " && r.upToDate", "",
+			"internal/protocol/clientcore/read_survey.go", " && r.upToDate", "",
 			client("AFollower/TakesOld"), "read .*, want",
 		},
 		{
 			"order: a member lets a slow clock's rank pass",
-			"internal/stream/others.go", "top.Rank > max(m.Rank-1, e.Top.Rank)", "top.Rank < min(m.Rank, e.Top.Rank)",
-			inPackage("core", "RefusesASlowClock"), "is told",
+			"internal/protocol/stream/others.go", "top.Rank > max(m.Rank-1, e.Top.Rank)", "top.Rank < min(m.Rank, e.Top.Rank)",
+			inPackage("protocol/core", "RefusesASlowClock"), "is told",
 		},
 		{
 			"order: a client takes its history from less than a quorum",
@@ -63,18 +63,18 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a voter takes the coordinator's word for a sender's other streams",
-			"internal/round/voter.go", "item.Others != r.ledger.Others(e)", "false",
-			inPackage("core", "TellsOfTheSendersOtherStreams"), "the certificate says 0",
+			"internal/protocol/round/voter.go", "item.Others != r.ledger.Others(e)", "false",
+			inPackage("protocol/core", "TellsOfTheSendersOtherStreams"), "the certificate says 0",
 		},
 		{
 			"order: a stream that awaits its receipt is not among the others",
-			"internal/stream/others.go", "return nonce != e.Stream.Nonce", "return false",
-			inPackage("core", "TellsOfTheSendersOtherStreams"), "the certificate says 0",
+			"internal/protocol/stream/others.go", "return nonce != e.Stream.Nonce", "return false",
+			inPackage("protocol/core", "TellsOfTheSendersOtherStreams"), "the certificate says 0",
 		},
 		{
 			"order: a copied outbox loses its highest rank",
-			"internal/stream/join.go", "r.Doubt, r.Top\n", "r.Doubt, e.Top\n",
-			inPackage("core", "HighestRankOutlasts"), "never held the messages says",
+			"internal/protocol/stream/join.go", "r.Doubt, r.Top\n", "r.Doubt, e.Top\n",
+			inPackage("protocol/core", "HighestRankOutlasts"), "never held the messages says",
 		},
 		{
 			"order: a restored stream takes new messages",
@@ -88,12 +88,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a sender believes any recount",
-			"internal/clientcore/recount.go", "at == a.Position &&", "",
+			"internal/protocol/clientcore/recount.go", "at == a.Position &&", "",
 			client("DeliveredMessageMoved"), "bad receipt|read .*, want",
 		},
 		{
 			"order: a sender gives up before all have been asked for a recount",
-			"internal/clientcore/send_courier.go", "case errors.Is(reason, mail.ErrConflict):", "case errors.Is(reason, mail.ErrConflict) && !k.doubted:",
+			"internal/protocol/clientcore/send_courier.go", "case errors.Is(reason, mail.ErrConflict):", "case errors.Is(reason, mail.ErrConflict) && !k.doubted:",
 			client("OneMemberThatRemembers"), "already used",
 		},
 		{
@@ -103,8 +103,8 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member lists its mail before that is on disk",
-			"internal/mailbox/list.go", "mb.Env.ReplySynced(id, page)", "mb.Env.Reply(id, page, true)",
-			inPackage("core", "TestAListingIsGivenOnly"), "without waiting for the disk",
+			"internal/protocol/mailbox/list.go", "mb.Env.ReplySynced(id, page)", "mb.Env.Reply(id, page, true)",
+			inPackage("protocol/core", "TestAListingIsGivenOnly"), "without waiting for the disk",
 		},
 		{
 			"order: a discard ends before it is on disk",
@@ -113,13 +113,13 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a reader believes one member's count of what it has missed",
-			"internal/clientcore/read_missed.go", "counts[len(counts)-heard.roster.Witnesses()]", "counts[len(counts)-1]",
+			"internal/protocol/clientcore/read_missed.go", "counts[len(counts)-heard.roster.Witnesses()]", "counts[len(counts)-1]",
 			client("ThoughNoMoreComes"), "letters tell of",
 		},
 		{
 			"order: the hashes of finished streams keep out new ones",
-			"internal/outbox/outbox.go", "o.Space.Trim()", "",
-			inPackage("core", "GiveWayToNewOnes"), "no room for another stream",
+			"internal/protocol/outbox/outbox.go", "o.Space.Trim()", "",
+			inPackage("protocol/core", "GiveWayToNewOnes"), "no room for another stream",
 		},
 		{
 			"order: a sender does not wait for earlier receipts",
@@ -143,12 +143,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a sender takes a third's word for a rollback",
-			"internal/clientcore/rollback.go", "if len(short) < h.roster.Quorum() {", "if len(short) < h.roster.Witnesses() {",
+			"internal/protocol/clientcore/rollback.go", "if len(short) < h.roster.Quorum() {", "if len(short) < h.roster.Witnesses() {",
 			client("Rollback/IsNotFeigned"), "has reported|bad receipt|has lost the message",
 		},
 		{
 			"order: after a rollback a sender repeats what a node has seen",
-			"internal/clientcore/rollback.go", "q.Position.Number > s.shown && ", "",
+			"internal/protocol/clientcore/rollback.go", "q.Position.Number > s.shown && ", "",
 			client("Rollback/ABusySender"), "message 4: <nil>",
 		},
 		{
@@ -158,7 +158,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a flush forgets the acknowledgements of an earlier run",
-			"internal/clientcore/inbox.go", "if !saved.confirmed {", "if false {",
+			"internal/protocol/clientcore/inbox.go", "if !saved.confirmed {", "if false {",
 			client("BeforeARestart"), "read .*, want",
 		},
 		{
@@ -188,7 +188,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: an acknowledgement from before a restart does nothing",
-			"internal/clientcore/read_senders.go", "in.inherit(stream, position, skips)", "_ = skips",
+			"internal/protocol/clientcore/read_senders.go", "in.inherit(stream, position, skips)", "_ = skips",
 			client("LetterOfAnEarlierClient"), "read .*, want",
 		},
 		{
@@ -198,7 +198,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a drain takes a stall for an earlier complete one",
-			"internal/clientcore/read_policy.go", "again := d.swept", "again := true",
+			"internal/protocol/clientcore/read_policy.go", "again := d.swept", "again := true",
 			client("HasStalledStill"), "the drain is complete with",
 		},
 		{
@@ -213,38 +213,38 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: questions multiply with the backlog",
-			"internal/clientcore/canvass.go", " && r.open < maxRounds", "",
+			"internal/protocol/clientcore/canvass.go", " && r.open < maxRounds", "",
 			client("DoNotMultiply"), "a member has 20. questions",
 		},
 		{
 			"order: a client takes a member's word for the others'",
-			"internal/clientcore/canvass.go", "if !m.network.AllSigned(signed) {", "if false {",
+			"internal/protocol/clientcore/canvass.go", "if !m.network.AllSigned(signed) {", "if false {",
 			client("WithAFasterClock"), "read .*, want",
 		},
 		{
 			"order: a member counts words that are not signed",
-			"internal/poll/gather.go", "(from == ps.Env.Self.Key || ", "(true || ",
-			inPackage("core", "QuickLiars"), "has the words of",
+			"internal/protocol/poll/gather.go", "(from == ps.Env.Self.Key || ", "(true || ",
+			inPackage("protocol/core", "QuickLiars"), "has the words of",
 		},
 		{
 			"order: polls multiply with the questions",
-			"internal/poll/gather.go", "if young >= maxYoungPolls ||", "if young < 0 ||",
-			inPackage("core", "TakesAFewPolls"), "questions took",
+			"internal/protocol/poll/gather.go", "if young >= maxYoungPolls ||", "if young < 0 ||",
+			inPackage("protocol/core", "TakesAFewPolls"), "questions took",
 		},
 		{
 			"order: a flush waits for one member",
-			"internal/clientcore/read_rollback.go", "count >= t.said.roster.Quorum()", "count >= 1",
+			"internal/protocol/clientcore/read_rollback.go", "count >= t.said.roster.Quorum()", "count >= 1",
 			client("FlushWaits"), "the flush ended",
 		},
 		{
 			"order: a member confirms acknowledgements before its sync",
-			"internal/poll/word.go", "case acks:", "case acks && false:",
-			inPackage("core", "OnlyAfterASync"), "without waiting for the disk",
+			"internal/protocol/poll/word.go", "case acks:", "case acks && false:",
+			inPackage("protocol/core", "OnlyAfterASync"), "without waiting for the disk",
 		},
 		{
 			"order: a member tells anyone of a stream",
-			"internal/poll/word.go", "case foreign:", "case foreign && false:",
-			inPackage("core", "OnlyAStreamsOwner"), "is told",
+			"internal/protocol/poll/word.go", "case foreign:", "case foreign && false:",
+			inPackage("protocol/core", "OnlyAStreamsOwner"), "is told",
 		},
 	}
 }

@@ -9,22 +9,22 @@ func precopyMutants() []mutant {
 		throttling = machines("TestAQuorumThatWantsAHandoverThrottles")
 		pausing    = suite{pkg: "./internal/lab/sim", tests: "TestJunkDoesNotLengthen"}
 	)
-	const precopy, exchange = "internal/precopy/precopy.go", "internal/precopy/exchange.go"
+	const precopy, exchange = "internal/protocol/precopy/precopy.go", "internal/protocol/precopy/exchange.go"
 	following := reserves("TestOnlyThe.*Reserves")
 	return []mutant{{
-		"reserves: all follow the mail", "internal/repair/survey.go",
+		"reserves: all follow the mail", "internal/protocol/repair/survey.go",
 		" || !r.follows()", "",
 		following, "holds mail: true",
 	}, {
-		"reserves: all copy the snapshot", "internal/membership/leader.go",
+		"reserves: all copy the snapshot", "internal/protocol/membership/leader.go",
 		"return nodes[:seats], nodes[seats:]", "return nodes, nil",
 		following, "before the link",
 	}, {
-		"reserves: none copies the snapshot", "internal/membership/leader.go",
+		"reserves: none copies the snapshot", "internal/protocol/membership/leader.go",
 		" + len(m.silent()) + len(m.leaves)", "",
 		following, "before the link",
 	}, {
-		"pre-copy: asking to close without waiting for the others", "internal/membership/closing.go",
+		"pre-copy: asking to close without waiting for the others", "internal/protocol/membership/closing.go",
 		" || t.precopy.Holding();", ";",
 		waiting, "asks to close while another lacks",
 	}, {
@@ -52,23 +52,23 @@ func precopyMutants() []mutant {
 		"f.heard }) >= p.section.Roster.Witnesses()", "f.heard }) > 0",
 		machines("TestOneMemberCannotSeal"), "asks to close",
 	}, {
-		"pre-copy: proposals are not throttled", "internal/round/voter.go",
+		"pre-copy: proposals are not throttled", "internal/protocol/round/voter.go",
 		"if !r.book.Throttle.Imposed() {", "if true {",
 		throttling, "takes .* large messages",
 	}, {
-		"pre-copy: any certificate reopens the window", "internal/round/won.go",
+		"pre-copy: any certificate reopens the window", "internal/protocol/round/won.go",
 		"&m.Certificate); err != nil", "&m.Certificate); err != nil && false",
 		machines("TestOnlyAQuorumsCertificateGives"), "too few signatures",
 	}, {
-		"pre-copy: junk beyond a claim is given back", "internal/round/won.go",
+		"pre-copy: junk beyond a claim is given back", "internal/protocol/round/won.go",
 		" || m.Number() > item.Position.Number", "",
 		machines("TestJunkBeyondACertifiedClaim"), "takes up no room",
 	}, {
-		"pre-copy: syncs are not throttled", "internal/repair/want.go",
+		"pre-copy: syncs are not throttled", "internal/protocol/repair/want.go",
 		"c.Purpose == Mend && r.book.Throttle.Imposed()", "false",
 		throttling, "a way round the throttle",
 	}, {
-		"pre-copy: coordinators have no shares of their own", "internal/allowance/throttle.go",
+		"pre-copy: coordinators have no shares of their own", "internal/protocol/allowance/throttle.go",
 		"t.Reserve(weight) || t.fits(now, member, weight)", "t.Reserve(weight)",
 		throttling, "another's share",
 	}, {
@@ -88,19 +88,19 @@ func precopyMutants() []mutant {
 		"if p.Hurried {", "if false {",
 		suite{pkg: "./internal/lab/sim", tests: "TestALiarInTheSibling"}, "the pause was",
 	}, {
-		"pre-copy: all fetch a large closing state from the leader", "internal/membership/closing.go",
+		"pre-copy: all fetch a large closing state from the leader", "internal/protocol/membership/closing.go",
 		"if p.Large && ", "if false && ",
 		pausing, "late: the pause",
 	}, {
-		"pre-copy: a description brings no messages", "internal/repair/repair.go",
+		"pre-copy: a description brings no messages", "internal/protocol/repair/repair.go",
 		"tree.Pieces = append(tree.Pieces, piece)", "",
 		ordinary, "fetches while mail waits",
 	}, {
-		"pre-copy: each round fetches the evidence of forks again", "internal/repair/want.go",
+		"pre-copy: each round fetches the evidence of forks again", "internal/protocol/repair/want.go",
 		"if r.lacksRivals(w) || ", "if w.needsRivals || ",
 		machines("TestTheEvidenceOfAForkIsFetchedOnce"), "evidence: true, asks for it: true",
 	}, {
-		"pre-copy: forks weigh nothing", "internal/round/voter.go",
+		"pre-copy: forks weigh nothing", "internal/protocol/round/voter.go",
 		"len(item.Rivals) > 0 && !e.Forked", "false",
 		machines("TestForksAreNoWayRound"), "takes .* forks",
 	}, {
@@ -112,15 +112,15 @@ func precopyMutants() []mutant {
 		"p.section.Expiry(p.env.Net).Sub(p.began)/2", "time.Hour",
 		machines("TestALiarCannotPutAHandoverOff"), "has expired",
 	}, {
-		"pre-copy: large outboxes are not taken over", "internal/allowance/throttle.go",
+		"pre-copy: large outboxes are not taken over", "internal/protocol/allowance/throttle.go",
 		" || weight > t.share() && t.Reserve(weight)", "",
 		machines("TestAcceptedMailIsTakenOverWhile"), "0 of 2 accepted",
 	}, {
-		"pre-copy: it counts against a member that it was kept waiting", "internal/membership/rollcall.go",
+		"pre-copy: it counts against a member that it was kept waiting", "internal/protocol/membership/rollcall.go",
 		"known && warned", "known && (warned || true)",
 		machines("TestOneMemberCannotHaveAnHonestOneEvicted"), "has lost its seat",
 	}, {
-		"pre-copy: a round gives back what its receipt covers", "internal/round/won.go",
+		"pre-copy: a round gives back what its receipt covers", "internal/protocol/round/won.go",
 		"max(head, item.Attestation.Position.Number)", "max(head, 0)",
 		machines("TestARoundGivesBack"), "reopened for junk",
 	}}

@@ -2,7 +2,7 @@ package main
 
 // quarantineMutants each break one rule on what few members report under an expired key.
 func quarantineMutants() []mutant {
-	const quarantine = "internal/repair/quarantine.go"
+	const quarantine = "internal/protocol/repair/quarantine.go"
 	return []mutant{{
 		"quarantine: believing a root's hearsay", quarantine,
 		"case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):", "case false:",
@@ -16,19 +16,19 @@ func quarantineMutants() []mutant {
 		"c.unwitnessed = append(c.unwitnessed, outbox)", "",
 		machines("TestAMemberVotesForAReceiptInDoubt"), "it votes: true",
 	}, {
-		"quarantine: taking an earlier position for a rival", "internal/inbox/disown.go",
+		"quarantine: taking an earlier position for a rival", "internal/protocol/inbox/disown.go",
 		"if held == m.Held {", "if held == m.Held && false {",
 		machines("TestMailInDoubtWaitsForItsSource"), "after it has answered, a reader gets",
 	}, {
-		"quarantine: a denial by less than a quorum", "internal/inbox/disown.go",
+		"quarantine: a denial by less than a quorum", "internal/protocol/inbox/disown.go",
 		"all.beyond = append(all.beyond, m.Held.Number-1)", "in.Repair.Disowned(m.Stream, m.Position, m.Held.Number-1)",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
-		"quarantine: a denial by strangers", "internal/inbox/disown.go",
+		"quarantine: a denial by strangers", "internal/protocol/inbox/disown.go",
 		" || !key.Roster.Has(from)", "",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
-		"quarantine: accepting mail behind a receipt in doubt", "internal/round/voter.go",
+		"quarantine: accepting mail behind a receipt in doubt", "internal/protocol/round/voter.go",
 		" && e.Doubt == stream.Sure && !item.Provisional", "",
 		machines("TestAMemberInDoubtCallsNothing"), "it votes in doubt",
 	}, {
@@ -36,43 +36,43 @@ func quarantineMutants() []mutant {
 		" || rest.Head.Number > 0 && !r.fresh(rest, r.env.Now)", "",
 		machines("TestAHandoverInTheMidstOfADenial"), "sealed under the same key|in the end",
 	}, {
-		"quarantine: hearsay in the place of witnessed mail", "internal/repair/orphans.go",
+		"quarantine: hearsay in the place of witnessed mail", "internal/protocol/repair/orphans.go",
 		"other.Witnessed().Number)", "other.Head.Number)",
 		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
 	}, {
-		"quarantine: taking an offer that hearsay covers", "internal/repair/want.go",
+		"quarantine: taking an offer that hearsay covers", "internal/protocol/repair/want.go",
 		"case c.Stale && r.lacksMail(w) && ", "case false && ",
 		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
 	}, {
-		"quarantine: a sync that brings back what was disowned meanwhile", "internal/repair/disputes.go",
+		"quarantine: a sync that brings back what was disowned meanwhile", "internal/protocol/repair/disputes.go",
 		"case c.Purpose == Adopt || !r.inDoubt", "case c.Purpose != CatchUp || !r.inDoubt",
 		machines("TestMailThatIsDisownedDuringASync"), "takes the forged mail for certified",
 	}, {
-		"orphans: never handed back to a source that has forgotten them", "internal/inbox/disown.go",
+		"orphans: never handed back to a source that has forgotten them", "internal/protocol/inbox/disown.go",
 		"in.handBack(m.Stream, all.held[roster.Witnesses()-1])", "",
 		machines("TestMailThatItsSourceHasForgotten"), "a reader gets",
 	}, {
-		"orphans: handed back without a ration", "internal/outbox/resend.go",
+		"orphans: handed back without a ration", "internal/protocol/outbox/resend.go",
 		"o.hosts.resends.Charge(o.Env.Now, payer, 1)", "",
 		machines("TestMailThatIsHandedBackIsChecked"), "it has opened",
 	}, {
-		"orphans: a reserve offers its own section nothing", "internal/membership/bequest.go",
+		"orphans: a reserve offers its own section nothing", "internal/protocol/membership/bequest.go",
 		" && head.Roster.Has(m.env.Self.Key)\n", "\n",
 		machines("TestAMemberThatBecomesAReserve"), "0 members hold the mail",
 	}, {
-		"orphans: a merge overwrites the other half's mail", "internal/repair/want.go",
+		"orphans: a merge overwrites the other half's mail", "internal/protocol/repair/want.go",
 		"if live.Attestation != nil {", "if false {",
 		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
 	}, {
-		"orphans: only the last key's mail is offered", "internal/membership/bequest.go",
+		"orphans: only the last key's mail is offered", "internal/protocol/membership/bequest.go",
 		"append(slices.Clone(m.Held), m.Adopted)", "[]chain.Ref{m.Adopted}",
 		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
 	}, {
-		"orphans: given up on the word of less than a quorum", "internal/inbox/disown.go",
+		"orphans: given up on the word of less than a quorum", "internal/protocol/inbox/disown.go",
 		"len(all.held) != roster.Quorum()", "len(all.held) != roster.Witnesses()",
 		machines("TestNoThirdHasMailGivenUp"), "0 members hold the mail",
 	}, {
-		"orphans: dropping what no source can certify", "internal/repair/orphans.go",
+		"orphans: dropping what no source can certify", "internal/protocol/repair/orphans.go",
 		"r.ledger.KeepBodies(record)", "",
 		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}}

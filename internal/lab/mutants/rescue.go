@@ -2,8 +2,8 @@ package main
 
 // rescues returns the bugs that break a rule of bringing stopped sections back.
 func rescues() []mutant {
-	const anchor = "internal/rescue/anchor.go"
-	const finding = "internal/rescue/survey/finding.go"
+	const anchor = "internal/protocol/rescue/anchor.go"
+	const finding = "internal/protocol/rescue/survey/finding.go"
 	return []mutant{{
 		"rescue: a survey believes the refounding of a live key", finding,
 		"step.Link.Kind == chain.Refound || ", "",
@@ -21,12 +21,12 @@ func rescues() []mutant {
 		"return named.Digest(n) == digest", "return true",
 		simulated("TestRescue/OldQuorum"), "signed for a false successor",
 	}, {
-		"rescue: an order counts for ever", "internal/rescue/order/order.go",
+		"rescue: an order counts for ever", "internal/protocol/rescue/order/order.go",
 		"now.Before(t.Until(n)) && ", "",
 		simulated("TestRescue/FalseOrLapsed"), "had lapsed",
 	}, {
-		"restart: nobody waits for a turn", "internal/restart/turns.go",
+		"restart: nobody waits for a turn", "internal/protocol/restart/turns.go",
 		"silent <= roster.Spare()", "silent >= 0",
-		inPackage("core", "TestPlannedRestarts/BesideADeadFifth"), "a letter after the upgrade",
+		inPackage("protocol/core", "TestPlannedRestarts/BesideADeadFifth"), "a letter after the upgrade",
 	}}
 }

@@ -3,20 +3,20 @@ package main
 // scoutBugs have a question about a distant section routed many times over on full machines, or leave it to a liar.
 func scoutBugs() []mutant {
 	return []mutant{{
-		"scouts: a chain for each member", "internal/trust/fetch.go",
+		"scouts: a chain for each member", "internal/protocol/trust/fetch.go",
 		"t.enlist(f)", "",
-		inPackage("core", "FetchesALongChainOnce"), "the chain was asked for",
+		inPackage("protocol/core", "FetchesALongChainOnce"), "the chain was asked for",
 	}, {
-		"scouts: a walk for each member", "internal/trust/table.go",
+		"scouts: a walk for each member", "internal/protocol/trust/table.go",
 		" || t.spared(p, node.Key)", "",
-		inPackage("core", "FetchesALongChainOnce"), "members have walked it",
+		inPackage("protocol/core", "FetchesALongChainOnce"), "members have walked it",
 	}, {
-		"scouts: no further signers", "internal/trust/scout.go",
+		"scouts: no further signers", "internal/protocol/trust/scout.go",
 		"furtherSigners = 3", "furtherSigners = 0",
-		inPackage("core", "SilentThirdCannotKeepASection"), "still lacks the key",
+		inPackage("protocol/core", "SilentThirdCannotKeepASection"), "still lacks the key",
 	}, {
-		"scouts: one that says that nothing is new is believed", "internal/trust/fetch.go",
+		"scouts: one that says that nothing is new is believed", "internal/protocol/trust/fetch.go",
 		"case reached && f.scouting &&", "case false &&",
-		inPackage("core", "HostileScouts"), "still lacks the key",
+		inPackage("protocol/core", "HostileScouts"), "still lacks the key",
 	}}
 }

@@ -2,7 +2,7 @@ package main
 
 // seatingMutants each break one rule on who sits after a link.
 func seatingMutants() []mutant {
-	const leader, merge, proposal = "internal/membership/leader.go", "internal/membership/merge.go", "internal/membership/proposal.go"
+	const leader, merge, proposal = "internal/protocol/membership/leader.go", "internal/protocol/membership/merge.go", "internal/protocol/membership/proposal.go"
 	return []mutant{{
 		"seating: letting leavers go whoever is missing", proposal,
 		"gone := p.released(key.Roster)", "gone := p.gone(key.Roster)",
@@ -16,7 +16,7 @@ func seatingMutants() []mutant {
 		"return before < old.Witnesses() ||", "return before >= 0 ||",
 		simulated("TestTheAncestrySurvivesCrashes"), "no node of the network holds",
 	}, {
-		"seating: ready without the ancestry", "internal/call/headcount.go",
+		"seating: ready without the ancestry", "internal/protocol/call/headcount.go",
 		` && s.Lacks == ""`, "",
 		simulated("TestTheAncestrySurvivesARollingWipe"), "hold the section's ancestry",
 	}, {

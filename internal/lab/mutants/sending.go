@@ -2,9 +2,9 @@ package main
 
 // sendingMutants are bugs in a client's flow control, and in what it may ask about a message.
 func sendingMutants() []mutant {
-	policy := func(tests string) suite { return suite{pkg: "./internal/clientcore", tests: tests} }
+	policy := func(tests string) suite { return suite{pkg: "./internal/protocol/clientcore", tests: tests} }
 	client := func(tests string) suite { return suite{pkg: "./client", tests: tests} }
-	const courier = "internal/clientcore/send_courier.go"
+	const courier = "internal/protocol/clientcore/send_courier.go"
 	return []mutant{
 		{
 			"sending: a word to wait is ignored",
@@ -18,7 +18,7 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: the newest stream goes first",
-			"internal/clientcore/send_queue.go", "other.since.Compare(k.since)", "k.since.Compare(other.since)",
+			"internal/protocol/clientcore/send_queue.go", "other.since.Compare(k.since)", "k.since.Compare(other.since)",
 			policy("AFullSection"), "acceptances it had offered",
 		},
 		{
@@ -28,7 +28,7 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: a late answer passes for health",
-			"internal/clientcore/silence.go", "took >= pingTime", "took < 0",
+			"internal/protocol/clientcore/silence.go", "took >= pingTime", "took < 0",
 			policy("TooStarvedToSign"), "calls in two minutes",
 		},
 		{
@@ -43,8 +43,8 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: anyone is told where a message is",
-			"internal/outbox/receipt.go", "pass.Holder != name.Sender", "false",
-			suite{pkg: "./internal/core", tests: "OnlyTheSenderIsTold"}, "a stranger's",
+			"internal/protocol/outbox/receipt.go", "pass.Holder != name.Sender", "false",
+			suite{pkg: "./internal/protocol/core", tests: "OnlyTheSenderIsTold"}, "a stranger's",
 		},
 	}
 }

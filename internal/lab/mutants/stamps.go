@@ -16,8 +16,8 @@ func stampMutants() []mutant {
 		"!t.Restamp.Time().Before(dating.Until)", "false",
 		files, "restamped by the present anchors: it is stamped",
 	}, {
-		"stamps: an anchor trusts its disk", "internal/stamp/stamp.go",
+		"stamps: an anchor trusts its disk", "internal/protocol/stamp/stamp.go",
 		"s.recovery.begin()", "",
-		inPackage("stamp", "TestSealsOutlastEveryAnchor"), "has no seal",
+		inPackage("protocol/stamp", "TestSealsOutlastEveryAnchor"), "has no seal",
 	}}
 }

@@ -2,8 +2,8 @@ package main
 
 // strangerMutants are bugs in hanging up on peers.
 func strangerMutants() []mutant {
-	const file = "internal/transport/strangers.go"
-	transport := func(tests string) suite { return suite{pkg: "./internal/transport", tests: tests} }
+	const file = "internal/daemon/transport/strangers.go"
+	transport := func(tests string) suite { return suite{pkg: "./internal/daemon/transport", tests: tests} }
 	return []mutant{
 		{
 			"strangers: they crowd out a fellow",

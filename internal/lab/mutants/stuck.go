@@ -3,37 +3,37 @@ package main
 // stuckBugs let a few members keep mail out, or keep it from arriving.
 func stuckBugs() []mutant {
 	return []mutant{{
-		"an outbox that outgrows its record", "internal/stream/apply.go",
+		"an outbox that outgrows its record", "internal/protocol/stream/apply.go",
 		"case e.Held() >= MaxRun:", "case false:",
-		inPackage("stream", "NoMoreThanItsRecord"), "cannot be read",
+		inPackage("protocol/stream", "NoMoreThanItsRecord"), "cannot be read",
 	}, {
-		"copying an overfull outbox", "internal/repair/want.go",
+		"copying an overfull outbox", "internal/protocol/repair/want.go",
 		"r.overfull(w.to, 0)", "false",
-		inPackage("core", "CopiesNoOverfullOutbox"), "it has copied",
+		inPackage("protocol/core", "CopiesNoOverfullOutbox"), "it has copied",
 	}, {
-		"offering one branch under another's certificate", "internal/outbox/offer.go",
+		"offering one branch under another's certificate", "internal/protocol/outbox/offer.go",
 		"useful && o.Ledger.Holds(entry, a.Position)", "useful",
-		inPackage("core", "ForAnotherBranchOpensNoBreaker"), "in ten minutes",
+		inPackage("protocol/core", "ForAnotherBranchOpensNoBreaker"), "in ten minutes",
 	}, {
-		"passing a call from leader to leader for ever", "internal/outbox/forward.go",
+		"passing a call from leader to leader for ever", "internal/protocol/outbox/forward.go",
 		"maxForwards = 2", "maxForwards = 1 << 30",
-		inPackage("core", "ToAndFro"), "in five minutes",
+		inPackage("protocol/core", "ToAndFro"), "in five minutes",
 	}, {
-		"believing for ever that a leader is crowded", "internal/outbox/forward.go",
+		"believing for ever that a leader is crowded", "internal/protocol/outbox/forward.go",
 		" && len(o.credit.open) > leastCredit", "",
-		inPackage("core", "SaysCrowdedToBusyMembers"), "never come to rest",
+		inPackage("protocol/core", "SaysCrowdedToBusyMembers"), "never come to rest",
 	}, {
-		"holding proposals back by times from an overload", "internal/round/panel.go",
+		"holding proposals back by times from an overload", "internal/protocol/round/panel.go",
 		"min(takes, longestHold)", "takes",
-		inPackage("core", "RoundsArePromptAgain"), "no certificate",
+		inPackage("protocol/core", "RoundsArePromptAgain"), "no certificate",
 	}, {
-		"a backlog that waits for the next lap", "internal/outbox/receipt.go",
+		"a backlog that waits for the next lap", "internal/protocol/outbox/receipt.go",
 		"o.goOn(o.destination(e))", "",
-		inPackage("core", "ABacklogLeaves"), "messages have arrived",
+		inPackage("protocol/core", "ABacklogLeaves"), "messages have arrived",
 	}, {
-		"a turn that is fixed by the lag of one moment", "internal/outbox/turns.go",
+		"a turn that is fixed by the lag of one moment", "internal/protocol/outbox/turns.go",
 		" && 3*step > 2*o.step", "",
-		inPackage("core", "ByALagThatHasPassed"), "has had no turn",
+		inPackage("protocol/core", "ByALagThatHasPassed"), "has had no turn",
 	}}
 }
 
@@ -44,84 +44,84 @@ func acceptanceBugs() []mutant {
 		"return a.Box == Inbox || a.Kept", "return true",
 		simulated("AcceptedMailLeavesASection"), "has not arrived",
 	}, {
-		"kept: a client that waits for ever on a first certificate", "internal/clientcore/send_courier.go",
+		"kept: a client that waits for ever on a first certificate", "internal/protocol/clientcore/send_courier.go",
 		"if f.last > k.kept && resend != Once", "if false && resend != Once",
 		suite{pkg: "./client", tests: "NoQuorumKeeps"}, "the application has",
 	}, {
-		"kept: saying so without the certificate", "internal/round/voter.go",
+		"kept: saying so without the certificate", "internal/protocol/round/voter.go",
 		"case !keeps(e, item):", "case false:",
-		inPackage("core", "ThatItLacks"), "says that it keeps",
+		inPackage("protocol/core", "ThatItLacks"), "says that it keeps",
 	}, {
-		"kept: storing a certificate unchecked", "internal/round/voter.go",
+		"kept: storing a certificate unchecked", "internal/protocol/round/voter.go",
 		"err := r.atlas.Attested(a); err != nil", "err := error(nil); err != nil",
-		inPackage("core", "ThatItLacks"), "a forged one",
+		inPackage("protocol/core", "ThatItLacks"), "a forged one",
 	}, {
-		"kept: voiding what is certified", "internal/stream/join.go",
+		"kept: voiding what is certified", "internal/protocol/stream/join.go",
 		"voided, e.Certain())", "voided, e.Released)",
-		inPackage("stream", "OutlivesARival"), "the box holds",
+		inPackage("protocol/stream", "OutlivesARival"), "the box holds",
 	}, {
-		"kept: a closing state that need not cover the mark", "internal/stream/join.go",
+		"kept: a closing state that need not cover the mark", "internal/protocol/stream/join.go",
 		"case old.Certified.Number > r.Certain().Number &&", "case false &&",
-		inPackage("stream", "DoesNotCoverWhatItLoses"), "may be lost",
+		inPackage("protocol/stream", "DoesNotCoverWhatItLoses"), "may be lost",
 	}, {
-		"kept: a join that forgets the mark", "internal/stream/join.go",
+		"kept: a join that forgets the mark", "internal/protocol/stream/join.go",
 		"joined.Certified, joined.Head = r.Certified, r.Head", "",
-		inPackage("stream", "OutlivesARival|HaveAJoin"), "--- FAIL",
+		inPackage("protocol/stream", "OutlivesARival|HaveAJoin"), "--- FAIL",
 	}, {
-		"kept: signing nothing for a forked outbox", "internal/round/voter.go",
+		"kept: signing nothing for a forked outbox", "internal/protocol/round/voter.go",
 		"position.Number <= e.Certain().Number)", "position.Number <= e.Released.Number)",
-		inPackage("core", "AForkAndHandovers"), "have the accepted messages",
+		inPackage("protocol/core", "AForkAndHandovers"), "have the accepted messages",
 	}, {
-		"kept: copying a mark without its certificate", "internal/repair/certified.go",
+		"kept: copying a mark without its certificate", "internal/protocol/repair/certified.go",
 		"return !c.joins() || !passed", "return passed && false",
-		inPackage("core", "CopiedOnlyWithItsCertificate"), "no certificate",
+		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "no certificate",
 	}, {
-		"kept: copying a mark with a forged certificate", "internal/repair/certified.go",
+		"kept: copying a mark with a forged certificate", "internal/protocol/repair/certified.go",
 		" || r.atlas.Admits(a) != nil", "",
-		inPackage("core", "CopiedOnlyWithItsCertificate"), "a forged certificate",
+		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "a forged certificate",
 	}, {
-		"kept: copying a mark that is not on its chain", "internal/repair/want.go",
+		"kept: copying a mark that is not on its chain", "internal/protocol/repair/want.go",
 		"if r.ledger.Strays(w.to) {", "if false {",
-		inPackage("core", "CopiedOnlyWithItsCertificate"), "another branch",
+		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
-		"kept: certifying it again only with what has been added", "internal/outbox/offer.go",
+		"kept: certifying it again only with what has been added", "internal/protocol/outbox/offer.go",
 		"o.reach(entry), entry.Forked || e.kept", "o.reach(entry), entry.Forked",
-		inPackage("core", "AFurtherMessageAfterAHandover"), "0 of the destination",
+		inPackage("protocol/core", "AFurtherMessageAfterAHandover"), "0 of the destination",
 	}, {
-		"kept: carrying only with a seat", "internal/outbox/turns.go",
+		"kept: carrying only with a seat", "internal/protocol/outbox/turns.go",
 		"return idle || !able || !serving", "return able && (idle || !serving)",
-		inPackage("core", "WithoutAQuorum"), "have the accepted messages",
+		inPackage("protocol/core", "WithoutAQuorum"), "have the accepted messages",
 	}, {
-		"kept: a certificate that is not renewed after a handover", "internal/outbox/kept.go",
+		"kept: a certificate that is not renewed after a handover", "internal/protocol/outbox/kept.go",
 		"return mark.Number > 0 && (a == nil", "return false && (a == nil",
-		inPackage("core", "SurvivorsCarry"), "have the accepted messages",
+		inPackage("protocol/core", "SurvivorsCarry"), "have the accepted messages",
 	}, {
-		"kept: a large outbox that waits for the throttle", "internal/outbox/turns.go",
+		"kept: a large outbox that waits for the throttle", "internal/protocol/outbox/turns.go",
 		"if stuck := !free || e.refused || !serving; e.kept && stuck && o.carryKept(e) {", "if !free || !serving && false {\nreturn false\n} else if false {",
-		inPackage("core", "ALargeOutboxIsTakenOver"), "after 30 s",
+		inPackage("protocol/core", "ALargeOutboxIsTakenOver"), "after 30 s",
 	}, {
-		"kept: a second round that holds up new mail", "internal/outbox/kept.go",
+		"kept: a second round that holds up new mail", "internal/protocol/outbox/kept.go",
 		"Leads(), Everyone: true, Takeover: true", "Leads(), Everyone: true",
-		inPackage("core", "ASecondRoundHoldsUp"), "shares the second round",
+		inPackage("protocol/core", "ASecondRoundHoldsUp"), "shares the second round",
 	}, {
-		"kept: queueing among what is merely held", "internal/outbox/turns.go",
+		"kept: queueing among what is merely held", "internal/protocol/outbox/turns.go",
 		"interleave(errands, func(e *errand) bool { return e.kept })", "",
-		inPackage("core", "GoesAheadOf"), "still wait after",
+		inPackage("protocol/core", "GoesAheadOf"), "still wait after",
 	}, {
-		"kept: waiting for a round that cannot end", "internal/outbox/turns.go",
+		"kept: waiting for a round that cannot end", "internal/protocol/outbox/turns.go",
 		"return idle || !able || !serving", "return idle || false && serving",
-		inPackage("core", "ARoundThatCannotEnd"), "have the accepted messages",
+		inPackage("protocol/core", "ARoundThatCannotEnd"), "have the accepted messages",
 	}, {
-		"kept: making do with a certificate for less", "internal/outbox/offer.go",
+		"kept: making do with a certificate for less", "internal/protocol/outbox/offer.go",
 		"if a.Position.Number < min(entry.Certified.Number, reach) {", "if false {",
-		inPackage("core", "ACertificateForLess"), "have the accepted messages",
+		inPackage("protocol/core", "ACertificateForLess"), "have the accepted messages",
 	}, {
-		"kept: a record that is joined unchecked", "internal/repair/want.go",
+		"kept: a record that is joined unchecked", "internal/protocol/repair/want.go",
 		"c.Purpose == Report && !c.Thorough &&", "c.Purpose == Report &&",
-		inPackage("core", "ARecordThatWasNotChecked"), "no handover",
+		inPackage("protocol/core", "ARecordThatWasNotChecked"), "no handover",
 	}, {
-		"kept: no pieces for a destination that is throttled", "internal/outbox/inquiry.go",
+		"kept: no pieces for a destination that is throttled", "internal/protocol/outbox/inquiry.go",
 		"o.offerPiece(p.errand, from)", "_ = from",
-		inPackage("core", "ALargeRunReaches"), "after 30 s",
+		inPackage("protocol/core", "ALargeRunReaches"), "after 30 s",
 	}}
 }

@@ -5,13 +5,13 @@ func succession() []mutant {
 	const revision = "chain/revision.go"
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
-		"rival: a revision is passed on without the real one", "internal/trust/revision.go",
+		"rival: a revision is passed on without the real one", "internal/protocol/trust/revision.go",
 		"hello.Revision == t.env.Net.LatestID() && rival.Number <= t.env.Net.Latest().Number {", "t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: rivals}); false {",
-		inPackage("core", "TestARivalRevisionIsPassedOnly"), "given the rival first",
+		inPackage("protocol/core", "TestARivalRevisionIsPassedOnly"), "given the rival first",
 	}, {
-		"rival: a branch is shown to its section only once", "internal/trust/rival.go",
+		"rival: a branch is shown to its section only once", "internal/protocol/trust/rival.go",
 		"attempt+1 < forwardAttempts", "false",
-		inPackage("core", "TestABranchBehindABase"), "has no evidence",
+		inPackage("protocol/core", "TestABranchBehindABase"), "has no evidence",
 	}, {
 		"revision: the old offline keys need not sign", revision,
 		"err == nil && short == 0 {", "err == nil {",
@@ -37,19 +37,19 @@ func succession() []mutant {
 		"_ = v.Revise(saved)", "",
 		suite{pkg: "./chain", tests: "TestAnOldNetworkFile"}, "it is back at revision",
 	}, {
-		"revision: joins after the expiry", "internal/membership/join.go",
+		"revision: joins after the expiry", "internal/protocol/membership/join.go",
 		" || m.env.Net.Latest().Expired(m.env.Now)", "",
 		simulated("TestNobodyJoinsUnder/expired"), "a node has joined",
 	}, {
-		"revision: joins with an old wire format", "internal/membership/join.go",
+		"revision: joins with an old wire format", "internal/protocol/membership/join.go",
 		" || m.env.Net.Latest().Excludes(wire.Version)", " || wire.Version < 0",
 		simulated("TestNobodyJoinsUnder/a_later"), "a node has joined",
 	}, {
-		"revision: greetings do not spread it", "internal/trust/trust.go",
+		"revision: greetings do not spread it", "internal/protocol/trust/trust.go",
 		"	t.offerRevisions(from, m.Revision)\n", "",
 		simulated("TestARivalRevisionIsReported"), "",
 	}, {
-		"revision: a newcomer is not given it", "internal/trust/serve.go",
+		"revision: a newcomer is not given it", "internal/protocol/trust/serve.go",
 		"t.offerRevisions(from, m.Revision)", "",
 		simulated("TestAnchorsThatWereAllLost"), "the waiting node's place",
 	}}

@@ -2,11 +2,11 @@ package main
 
 // tickets returns the bugs that break a rule of admission.
 func tickets() []mutant {
-	const account, ticket, door = "internal/ticket/account.go", "internal/ticket/ticket.go", "internal/admission/door.go"
-	rules := func(tests string) suite { return suite{pkg: "./internal/ticket", tests: tests} }
+	const account, ticket, door = "internal/protocol/ticket/account.go", "internal/protocol/ticket/ticket.go", "internal/protocol/admission/door.go"
+	rules := func(tests string) suite { return suite{pkg: "./internal/protocol/ticket", tests: tests} }
 	host, third := rules("TestAHostWithAHostileAnchor"), simulated("TestAHostileThirdAdmitsNobody")
 	return []mutant{{
-		"ticket: each anchor holds every key", "internal/ticket/rules.go",
+		"ticket: each anchor holds every key", "internal/protocol/ticket/rules.go",
 		"keys == 1 || anchor%keys != key", "true",
 		rules("TestOneAnchorCanNeither"), "with the proofs of anchors 0 and 0",
 	}, {
@@ -38,23 +38,23 @@ func tickets() []mutant {
 		"!node.Expires.After(t.Issued)", "node.Expires.IsZero()",
 		rules("TestSixteenAddressesNever"), "it got a third",
 	}, {
-		"ticket: an anchor signs before its disk has synced", "internal/admission/issuer.go",
+		"ticket: an anchor signs before its disk has synced", "internal/protocol/admission/issuer.go",
 		"e.Promise(contact, answer)", "e.Send(contact, answer)",
-		inPackage("admission", "TestAnAnchorsSignatureWaits"), "does not wait for the sync",
+		inPackage("protocol/admission", "TestAnAnchorsSignatureWaits"), "does not wait for the sync",
 	}, {
-		"ticket: one address pays for another's slot", "internal/admission/issuer.go",
+		"ticket: one address pays for another's slot", "internal/protocol/admission/issuer.go",
 		" || m.Claim.IP != m.IP", "",
-		suite{pkg: "./internal/admission", tests: "TestAnAnchorSignsOnly"}, "paid for another's slot",
+		suite{pkg: "./internal/protocol/admission", tests: "TestAnAnchorSignsOnly"}, "paid for another's slot",
 	}, {
-		"ticket: dials that hang keep an anchor from dialling back", "internal/transport/connect.go",
+		"ticket: dials that hang keep an anchor from dialling back", "internal/daemon/transport/connect.go",
 		"t.probes[0].cancel()", "if true {\nreturn\n}",
-		suite{pkg: "./internal/transport", tests: "TestProbesThatHang"}, "--- FAIL",
+		suite{pkg: "./internal/daemon/transport", tests: "TestProbesThatHang"}, "--- FAIL",
 	}, {
-		"ticket: members take a third's word for it", "internal/membership/successor.go",
+		"ticket: members take a third's word for it", "internal/protocol/membership/successor.go",
 		"slices.Concat(p.Joins, p.Heirs)", "p.Heirs",
 		third, "a node is listed",
 	}, {
-		"ticket: a merge needs none", "internal/membership/successor.go",
+		"ticket: a merge needs none", "internal/protocol/membership/successor.go",
 		"slices.Concat(p.Joins, p.Heirs)", "p.Joins",
 		simulated("TestACapturedSectionSeatsNo"), "is listed without a ticket",
 	}, {
@@ -66,7 +66,7 @@ func tickets() []mutant {
 		"!place.Contains(join.Address)", "false",
 		third, "away from its ticket's place",
 	}, {
-		"ticket: a leaver comes back at once", "internal/membership/join.go",
+		"ticket: a leaver comes back at once", "internal/protocol/membership/join.go",
 		" || m.door.Resting(join.Address)", "",
 		simulated("TestAStrangerPaysForTheHandovers.*/one_ticket"), "want from 1 to 3",
 	}, {
@@ -74,15 +74,15 @@ func tickets() []mutant {
 		"{ d.left[at.Prefix(chain.MaxDepth)] = d.env.Now }", "{\nif _, again := d.left[at.Prefix(chain.MaxDepth)]; !again {\nd.left[at.Prefix(chain.MaxDepth)] = d.env.Now\n}\n}",
 		simulated("TestATicketIsUsedAgainOnly.*/all_members"), "was admitted at",
 	}, {
-		"ticket: only those who had the notice make a leaver rest", "internal/membership/link.go",
+		"ticket: only those who had the notice make a leaver rest", "internal/protocol/membership/link.go",
 		"m.Leave(&p.Leaves[i])", "_ = i",
 		simulated("TestATicketIsUsedAgainOnly.*/just_over"), "was admitted at",
 	}, {
-		"ticket: a member that cannot judge it takes the others' word", "internal/membership/successor.go",
+		"ticket: a member that cannot judge it takes the others' word", "internal/protocol/membership/successor.go",
 		"m.door.Check(t.Birth, &join); err != nil", "m.door.Check(t.Birth, &join); err != nil && join.Ticket.Current(m.env.Net, t.Birth)",
 		simulated("TestMembersThatCannotJudgeANewcomersTicket"), "has a place: true",
 	}, {
-		"ticket: a node comes back at the very address that it gave up", "internal/membership/join.go",
+		"ticket: a node comes back at the very address that it gave up", "internal/protocol/membership/join.go",
 		"if !m.Unused || ", "if ",
 		simulated("TestANodeReturnsToItsPlace"), "its old notice",
 	}}

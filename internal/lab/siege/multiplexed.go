@@ -13,8 +13,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternet/lanternet/internal/api/mux"
-	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/daemon/api/mux"
+	"github.com/lanternet/lanternet/internal/daemon/api/pb"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 

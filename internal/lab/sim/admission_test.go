@@ -9,11 +9,11 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/admission"
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/ticket"
+	"github.com/lanternet/lanternet/internal/protocol/admission"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/ticket"
 	"github.com/lanternet/lanternet/quorum"
 )
 

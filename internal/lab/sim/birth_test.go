@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/agreement"
-	"github.com/lanternet/lanternet/internal/membership"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/agreement"
+	"github.com/lanternet/lanternet/internal/protocol/membership"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 

@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/lanternet/lanternet/internal/kv"
 	"github.com/lanternet/lanternet/internal/lab/dedup"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/quorum"
 )
 

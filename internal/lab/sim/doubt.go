@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/quorum"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/dedup"
+	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/quorum"
 )
 

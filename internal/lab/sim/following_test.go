@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/membership"
-	"github.com/lanternet/lanternet/internal/repair"
+	"github.com/lanternet/lanternet/internal/protocol/membership"
+	"github.com/lanternet/lanternet/internal/protocol/repair"
 )
 
 // reservesWithMail returns a full section that has recorded some mail since its key was born, and its eight reserves.

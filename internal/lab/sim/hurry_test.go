@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/agreement"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/agreement"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // Eight members refuse in every round at once, which starts the others' timeouts as early as can

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/meter"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // This file runs hosts in parallel, as a conservative discrete-event simulation does.

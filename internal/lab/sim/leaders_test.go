@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/agreement"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/agreement"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // Eight members whose turns to lead follow each other let no round succeed. The first has some others

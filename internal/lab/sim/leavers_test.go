@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // Ten of 30 give notice, and seven others crash during the handover, which is under a third. If the link

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // linkCounter counts the links that a node is sent although it has had them for some time. No crossing explains over a second.

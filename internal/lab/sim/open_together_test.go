@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 func TestAnOpenClientsNewStreamWaitsForAnothersAcceptedMail(t *testing.T) {

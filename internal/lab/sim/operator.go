@@ -7,8 +7,8 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/checkpoint"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // attend does what is left to people when faults have gone further than the

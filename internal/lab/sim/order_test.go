@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/clientcore"
-	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/mail"
 )
 

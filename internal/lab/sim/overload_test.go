@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/load"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 )
 
 func TestTheNetworkDrainsAfterAnyOverload(t *testing.T) {

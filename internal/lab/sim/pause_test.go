@@ -8,10 +8,10 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/agreement"
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/stream"
+	"github.com/lanternet/lanternet/internal/protocol/agreement"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )

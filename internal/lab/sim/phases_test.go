@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // A drawn crash seldom falls within a handover, which is short. These are aimed at each moment of one, under load.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/agreement"
 	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/protocol/agreement"
 )
 
 // All honest clocks are within the skew: those of section 0 are three minutes behind those of section 1.

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/quota"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/quota"
 )
 
 // This file bounds what waits between two nodes, as the transport and the driver do. A receiver

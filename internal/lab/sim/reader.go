@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 // reading is one run of an application that reads. It starts with no memory of

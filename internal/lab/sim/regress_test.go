@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // Each of these is a bug that some seed found, made independent of the seed.

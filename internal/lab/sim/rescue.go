@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/rescue/order"
-	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
 
 // apis lets a survey reach the world's nodes. A call takes no time.

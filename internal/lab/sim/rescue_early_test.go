@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
 
 func (s *stricken) anchors() []*Node {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/rescue/order"
-	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
 
 // lyingAPIs has some members change their answers to a survey.

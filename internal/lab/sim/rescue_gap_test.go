@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 	"github.com/lanternet/lanternet/mail"
 )
 

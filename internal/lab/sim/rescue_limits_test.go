@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/peer"
-	"github.com/lanternet/lanternet/internal/rescue/order"
-	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 	"github.com/lanternet/lanternet/quorum"
 )
 

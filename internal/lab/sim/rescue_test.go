@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/clientcore"
-	"github.com/lanternet/lanternet/internal/rescue/survey"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
 
 // stricken is a network with four anchors, whose keys live for ten minutes. Each section has an application, with

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 func TestGrowsFromOneNodeAndShrinksToOneSection(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/clientcore"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // This file checks that an honest node never gives out as proof what is not so, to a client or to a peer.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/core"
+	"github.com/lanternet/lanternet/internal/protocol/core"
 )
 
 func TestANodeKeepsFewConnectionsToStrangers(t *testing.T) {

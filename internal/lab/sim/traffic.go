@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // Handshake is counted beside the kinds of frame.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/peer"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // Turmoil is a draw of small networks that never stop splitting and merging, with far more faults than the campaign's.

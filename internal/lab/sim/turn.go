@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/call"
-	"github.com/lanternet/lanternet/internal/core"
 	"github.com/lanternet/lanternet/internal/lab/cost"
 	"github.com/lanternet/lanternet/internal/lab/workload"
-	"github.com/lanternet/lanternet/internal/load"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 )
 
 // This file is the simulator's driver. A node that has input, or a timer that is due, queues for one of

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/lanternet/lanternet/internal/core"
-	"github.com/lanternet/lanternet/internal/load"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 )
 
 // utilized is what a process needs to tell its machine how busy the host is.

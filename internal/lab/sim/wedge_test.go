@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/call"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // These scenarios stop a section of the real size for good, or lose the use of its mail. Each has a

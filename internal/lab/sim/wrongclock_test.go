@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/sim"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 func stageOf(n *sim.Node) call.Stage {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/call"
 	"github.com/lanternet/lanternet/internal/lab/workload"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/quorum"
 )
 

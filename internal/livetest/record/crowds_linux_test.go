@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/node"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 )
 
 // Each client of a crowd has no state, so it needs the anchors' word on its clock, and a rank for each of its streams.

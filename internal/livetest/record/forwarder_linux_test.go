@@ -22,8 +22,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternet/lanternet/internal/api/convert"
-	"github.com/lanternet/lanternet/internal/api/pb"
+	"github.com/lanternet/lanternet/internal/daemon/api/convert"
+	"github.com/lanternet/lanternet/internal/daemon/api/pb"
 	"github.com/lanternet/lanternet/mail"
 )
 

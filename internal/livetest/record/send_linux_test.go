@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/lab/slow"
-	"github.com/lanternet/lanternet/internal/node"
 )
 
 func TestSendSaysSavedOnlyOfWhatItSaved(t *testing.T) {

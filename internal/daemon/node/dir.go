@@ -1,0 +1,234 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
+	"github.com/lanternet/lanternet/internal/daemon/store"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/textfile"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Dir is a node's data directory:
+//
+//	node.key        its private key, readable by its owner alone
+//	anchor.key      likewise the key with which it signs checkpoints, if it is an anchor
+//	network.json    the network that it belongs to, with each revision as it comes
+//	endpoint.toml   where it was last told that it is
+//	address         where a section last listed it, which outlasts a lost store
+//	never-seated    marks a new key, until the node first has an address
+//	departure       what keeps it from leaving, or that it has left
+//	lanternet.toml  settings, if the operator wants any
+//	reserve/        empty files that hold room for when the disk is full
+//	store/          everything else, locked while the node runs
+type Dir string
+
+// KeyFile is where the private key is kept.
+func (d Dir) KeyFile() string { return filepath.Join(string(d), "node.key") }
+
+// AnchorFile is where an anchor's signing key is kept.
+func (d Dir) AnchorFile() string { return filepath.Join(string(d), "anchor.key") }
+
+// NetworkFile is where the network file is kept.
+func (d Dir) NetworkFile() string { return filepath.Join(string(d), "network.json") }
+
+// SettingsFile is where settings are kept, if there are any.
+func (d Dir) SettingsFile() string { return filepath.Join(string(d), "lanternet.toml") }
+
+// EndpointFile is where the endpoint and the API's URL are kept, once they have been given as flags. The settings override it.
+func (d Dir) EndpointFile() string { return filepath.Join(string(d), "endpoint.toml") }
+
+func (d Dir) placeFile() string { return filepath.Join(string(d), "address") }
+
+// place returns the address at which the node was last listed, or nil.
+func (d Dir) place() *address.Address {
+	place := new(address.Address)
+	if text, err := os.ReadFile(d.placeFile()); err != nil || place.UnmarshalText(bytes.TrimSpace(text)) != nil {
+		return nil
+	}
+	return place
+}
+
+func (d Dir) attainedFile() string { return filepath.Join(string(d), "generation") }
+
+// attained returns a generation that the node has reached in a network, or nil if it has never been one of few there.
+func (d Dir) attained(network *chain.Network) *uint64 {
+	text, _ := os.ReadFile(d.attainedFile())
+	generation := new(uint64)
+	if _, err := fmt.Sscanf(string(text), "%d of "+network.ID.String(), generation); err != nil {
+		return nil
+	}
+	return generation
+}
+
+func (d Dir) store() string { return filepath.Join(string(d), "store") }
+
+func (d Dir) reserve() string { return filepath.Join(string(d), "reserve") }
+
+// Identity returns the node's key, and makes one if there is none. A new key is marked as never seated.
+func (d Dir) Identity() (*quorum.Secret, error) {
+	secret, err := ReadKey(d.KeyFile())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return secret, err
+	}
+	secret = quorum.GenerateSecret()
+	if err := d.SaveIdentity(secret); err != nil {
+		return nil, err
+	}
+	return secret, ReplaceFile(d.neverSeatedFile(), []byte(secret.Public().String()+"\n"))
+}
+
+func (d Dir) neverSeatedFile() string { return filepath.Join(string(d), "never-seated") }
+
+// neverSeated reports whether a key was made here, and has had no address since. The mark names its key,
+// since an operator may replace node.key with a backup. A key without the mark may have a seat anywhere.
+func (d Dir) neverSeated(key quorum.PublicKey) bool {
+	text, _ := os.ReadFile(d.neverSeatedFile())
+	return strings.TrimSpace(string(text)) == key.String()
+}
+
+// EnsureKey reads a key file, and makes it if there is none.
+func EnsureKey(path string) (*quorum.Secret, error) {
+	secret, err := ReadKey(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return secret, err
+	}
+	secret = quorum.GenerateSecret()
+	return secret, WriteKey(path, secret)
+}
+
+// SaveIdentity writes the node's key. It never replaces one.
+func (d Dir) SaveIdentity(secret *quorum.Secret) error { return WriteKey(d.KeyFile(), secret) }
+
+// WriteKey writes a key file that only its owner can read. It never replaces one.
+func WriteKey(path string, secret *quorum.Secret) error {
+	return write(path, []byte(quorum.Hash(secret.Seed()).String()+"\n"), 0o600, rawio.Publish)
+}
+
+// Network returns the network that the node belongs to.
+func (d Dir) Network() (*chain.Network, error) { return ReadNetwork(d.NetworkFile()) }
+
+// SaveNetwork ties the directory to a network, for good.
+func (d Dir) SaveNetwork(network *chain.Network) error {
+	old, err := d.Network()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return ReplaceFile(d.NetworkFile(), network.File())
+	case err == nil && old.ID != network.ID:
+		return fmt.Errorf("%s belongs to another network, %q (%.8s)", d, old.Name, old.ID)
+	}
+	return err
+}
+
+// WithRevisions returns a network with any further revisions that the directory's file has. They outlast a lost store.
+func (d Dir) WithRevisions(network *chain.Network) *chain.Network {
+	saved, err := d.Network()
+	if err != nil {
+		return network
+	}
+	for _, revision := range saved.Revisions() {
+		network, _ = network.Revise(&revision) // where the two differ, the operator's choice wins
+	}
+	return network
+}
+
+// Seed makes a data directory for a node that is already part of a network.
+// Fill writes its state, usually with core.Settle.
+func (d Dir) Seed(network *chain.Network, secret *quorum.Secret, fill func(kv.Store) error) error {
+	if err := d.SaveIdentity(secret); err != nil {
+		return err
+	}
+	return d.Settle(network, fill)
+}
+
+// Settle is Seed for a directory that has its key already, as a founder's does.
+func (d Dir) Settle(network *chain.Network, fill func(kv.Store) error) error {
+	if err := d.SaveNetwork(network); err != nil {
+		return err
+	}
+	disk, err := store.Open(d.store(), nil)
+	if err != nil {
+		return err
+	}
+	if err = fill(disk); err == nil {
+		err = disk.Commit()
+	}
+	return errors.Join(err, disk.Close())
+}
+
+// Examine opens the store of a node that is not running. Whatever look writes is discarded.
+func (d Dir) Examine(look func(kv.Store) error) error {
+	disk, err := store.Open(d.store(), nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(look(disk), disk.Close())
+}
+
+// ReadNetwork reads a network file.
+func ReadNetwork(path string) (*chain.Network, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	network, err := chain.ParseNetwork(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
+}
+
+// ReadKey reads a key file, unless other users could read it too.
+func ReadKey(path string) (*quorum.Secret, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	// Kubernetes gives that mode to every file of a volume at each mount, and the image has no shell to undo it.
+	mended := info.Mode().Perm() == 0o660 && os.Chmod(path, 0o600) == nil
+	if info.Mode().Perm()&0o077 != 0 && !mended {
+		return nil, fmt.Errorf("%s is open to other users; run chmod 600 on it", path)
+	}
+	file, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var seed quorum.Hash
+	if err := seed.UnmarshalText([]byte(strings.TrimSpace(string(file)))); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return quorum.NewSecret(seed), nil
+}
+
+// ReplaceFile writes a public file, whole or not at all, and syncs it.
+func ReplaceFile(path string, data []byte) error { return write(path, data, 0o644, os.Rename) }
+
+// write syncs a draft, and has publish give it its name: rawio.Publish never replaces a file, and os.Rename does.
+func write(path string, data []byte, mode fs.FileMode, publish func(draft, path string) error) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(dir, ".draft")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(data)
+	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := publish(draft.Name(), path); err != nil {
+		return err
+	}
+	return rawio.SyncDir(dir)
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/daemon/store"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+)
+
+// lookEvery is how often a node looks at how full its disk is, besides whenever it has written much or run out of room.
+// Each look wakes the process three times. While the disk is full, mail waits for the next.
+const lookEvery, fullLookEvery = 10 * time.Second, 2 * time.Second
+
+// watchDisk tells the protocol at each look that the disk is full, and once that it no longer is.
+func watchDisk(reserve *store.Reserve, log *slog.Logger, tell func(core.Input)) (stop func()) {
+	full := false
+	look := func() {
+		was, spent := full, false
+		switch full, spent = reserve.Look(); {
+		case full && !was:
+			log.Error("the disk is full, so this node takes no new mail until there is room; it still serves readers")
+		case was && !full:
+			log.Info("the disk has room for new mail again")
+		case !full:
+			return
+		}
+		tell(core.Disk{Full: full, Spent: spent})
+	}
+	look()
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			changed, wait := reserve.Changed(), lookEvery
+			if full {
+				changed, wait = nil, fullLookEvery // or it would take back what a write is about to use
+			}
+			select {
+			case <-time.After(wait):
+			case <-changed:
+			case <-stopping:
+				return
+			}
+			look()
+		}
+	}()
+	return func() {
+		close(stopping)
+		<-stopped
+	}
+}
+
+func saysFull(in core.Input) bool {
+	disk, _ := in.(core.Disk)
+	return disk.Full
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/daemon/api"
+	"github.com/lanternet/lanternet/internal/daemon/transport"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+)
+
+// backend is the node as its API and its operator see it.
+type backend struct {
+	file  *networkFile
+	calls *calls
+	peers *transport.Transport
+	gate  *gate
+}
+
+func (b *backend) Network() *chain.Network  { return b.file.current.Load() }
+func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
+func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
+
+func (b *backend) Tunnel(ctx context.Context, to chain.Contact) (net.Conn, error) {
+	return b.peers.Tunnel(ctx, to)
+}
+
+func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
+	if send, ok := request.(call.Send); ok {
+		send.Capped = b.OverBandwidth()
+		request = send
+	}
+	return b.calls.start(ctx, request)
+}
+
+// secured puts a listener behind TLS, if that is configured. The server cannot see that through
+// the guard, and so knows HTTP/2 by its preface, which clients send with TLS as they do without.
+func secured(listener net.Listener, config *tls.Config) net.Listener {
+	if config == nil {
+		return listener
+	}
+	config = config.Clone()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	return tls.NewListener(listener, config)
+}
+
+// serveHTTP serves on a listener, if there is one, until stop is called.
+func serveHTTP(listener net.Listener, handler http.Handler, log *slog.Logger) (stop func()) {
+	if listener == nil {
+		return func() {}
+	}
+	ctx, endUpgraded := context.WithCancel(context.Background())
+	server := &http.Server{
+		Handler: handler, Protocols: api.Protocols(), BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 15 * time.Second, MaxHeaderBytes: 16 << 10, // and no IdleTimeout: see api.Guard.Listener
+		// The defaults would let each connection, on a header's word alone, have a megabyte.
+		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: 16 << 10, WriteByteTimeout: 30 * time.Second},
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			log.Error("stopped serving", "address", listener.Addr(), "error", err)
+		}
+	}()
+	return func() {
+		_ = server.Close()
+		endUpgraded()
+	}
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+)
+
+func TestOnlyAQuickAndQuietDiskHoldsUpTheProcess(t *testing.T) {
+	for _, test := range []struct {
+		sync, gap time.Duration
+		want      bool
+	}{
+		{2 * time.Millisecond, 80 * time.Millisecond, true},
+		{2 * time.Millisecond, 2 * time.Millisecond, false},
+		{400 * time.Millisecond, time.Minute, false},
+	} {
+		var p pace
+		now := time.Unix(1, 0)
+		for range 100 {
+			p.begin(now)
+			p.end(now.Add(test.sync))
+			now = now.Add(test.sync + test.gap)
+		}
+		if p.quiet != test.want {
+			t.Errorf("%+v", test)
+		}
+	}
+}
+
+// BenchmarkTurns writes messages of 700 bytes to some streams, 50 to a turn, and syncs every turn.
+// Each is read and deleted some messages later, or else kept.
+func BenchmarkTurns(b *testing.B) {
+	b.Run("read", func(b *testing.B) { benchmarkTurns(b, 400, 1000) })
+	b.Run("kept", func(b *testing.B) { benchmarkTurns(b, 400, math.MaxUint64) })
+	b.Run("scattered", func(b *testing.B) { benchmarkTurns(b, 20011, 50000) })
+}
+
+func benchmarkTurns(b *testing.B, streams, life uint64) {
+	const perTurn = 50
+	s := open(b, b.TempDir(), nil)
+	defer s.Close()
+	stream := func(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n%streams*0x9e3779b97f4a7c15) }
+	body := func(n uint64) []byte { return kv.Key('b', stream(n), binary.BigEndian.AppendUint64(nil, n)) }
+	var slowest time.Duration
+	before, n := cpuTime(b), uint64(0)
+	for b.Loop() {
+		start := time.Now()
+		for range perTurn {
+			n++
+			s.Get(kv.Key('s', stream(n)))
+			s.Put(kv.Key('s', stream(n)), make([]byte, 500))
+			s.Put(body(n), make([]byte, 700))
+			if n > life {
+				s.Get(body(n - life))
+				s.Delete(body(n - life))
+			}
+		}
+		must(b, s.Commit())
+		must(b, s.Sync())
+		slowest = max(slowest, time.Since(start))
+	}
+	b.ReportMetric(float64(n)/b.Elapsed().Seconds(), "messages/s")
+	b.ReportMetric(float64(cpuTime(b)-before)/1000/float64(n), "CPU-µs/message")
+	b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

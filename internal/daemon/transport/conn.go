@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/quota"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	headerBytes = 4
+	// goodbyeFlag is set in the length of a goodbye: see strangers.go.
+	goodbyeFlag = 1 << 30
+	// chunkBytes is the most that is encrypted ahead of the socket. It fits a message of the largest size.
+	chunkBytes = 96 << 10
+	// recordBytes is the most that goes into one TLS record. The peer keeps a buffer
+	// of a few times the largest that it has seen, for each connection and for good.
+	recordBytes = 2 << 10
+	// smallFrame is allocated on a header's word alone. TLS may hold as much for one record.
+	smallFrame = 16 << 10
+)
+
+// conn is an authenticated connection. It has one reader, and one writer at a time.
+type conn struct {
+	socket  *socket
+	tls     *tls.Conn
+	peer    quorum.PublicKey
+	run     uint64 // the serial number of the peer's certificate, which is new at each start
+	inbound bool
+	idle    atomic.Int32 // sweeps since the last frame either way
+	active  atomic.Int64 // when that was, in Unix nanoseconds
+	leaving atomic.Bool  // one end has said goodbye
+	closed  atomic.Bool
+	paused  atomic.Pointer[time.Time] // until when nothing is taken from it, if ever
+	header  [headerBytes]byte
+	transit transit // belongs to the reader
+
+	framesIn  atomic.Uint32
+	framesOut uint32 // belongs to the transport's lock
+
+	// These belong to the transport's lock.
+	host    quota.Host
+	born    time.Time
+	used    uint64 // when a frame was last sent on it, by the count of all bytes sent; zero if never
+	said    uint32 // the count in the latest goodbye
+	doubted bool   // the peer has dialled again, so if this one breaks, frames may have been lost
+}
+
+// touch notes traffic.
+func (c *conn) touch() {
+	c.idle.Store(0)
+	c.active.Store(time.Now().UnixNano())
+}
+
+// close makes the reader fail, which does the cleaning up.
+func (c *conn) close() {
+	c.closed.Store(true)
+	_ = c.socket.Close() // it may be closed already
+}
+
+// read hands frames to deliver until the connection fails. Await may hold up a frame of some size before it is read.
+func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver func(item)) error {
+	stamped := false // a second timestamp in a row is taken for a length, and refused
+	for {
+		if _, err := io.ReadFull(c.tls, c.header[:]); err != nil {
+			return err
+		}
+		header := binary.BigEndian.Uint32(c.header[:])
+		if header&stampFlag != 0 && !stamped {
+			c.transit.sent, stamped = header, true
+			continue
+		}
+		stamped = false
+		size := header &^ goodbyeFlag
+		if size > core.MaxFrame {
+			return fmt.Errorf("a frame of %d bytes is too large", size)
+		}
+		await(c, int(size))
+		c.touch()
+		frame, err := c.readFrame(int(size), arriving)
+		if err == nil {
+			deliver(item{frame, header - size})
+		}
+		if size > smallFrame {
+			arriving.release(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readFrame allocates at most twice what has really arrived.
+func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
+	frame := make([]byte, min(size, smallFrame))
+	_, err := io.ReadFull(c.tls, frame)
+	for err == nil && len(frame) < size {
+		have := len(frame)
+		more := min(have, size-have)
+		if !arriving.take(c, more) {
+			return nil, io.ErrClosedPipe
+		}
+		grown := make([]byte, have+more)
+		copy(grown, frame)
+		frame = grown
+		_, err = io.ReadFull(c.tls, frame[have:])
+	}
+	if size > smallFrame {
+		arriving.arrived(c)
+	}
+	return frame, err
+}
+
+// encrypt passes frames through TLS into the socket, and flushes only when a chunk is full.
+// So it cannot block on less than a chunk.
+func (c *conn) encrypt(items []item) error {
+	c.touch()
+	buf := scratch.Get().(*[]byte)
+	defer release(buf)
+	if len(items) > 0 {
+		*buf = binary.BigEndian.AppendUint32(*buf, stamp(time.Now()))
+	}
+	for _, it := range items {
+		frame, header := it.data, uint32(len(it.data))|it.flag
+		*buf = binary.BigEndian.AppendUint32(*buf, header)
+		for len(*buf)+len(frame) > chunkBytes {
+			n := max(chunkBytes-len(*buf), 0)
+			*buf, frame = append(*buf, frame[:n]...), frame[n:]
+			if err := c.seal(*buf); err != nil {
+				return err
+			}
+			if err := c.socket.flush(); err != nil {
+				return err
+			}
+			*buf = (*buf)[:0]
+		}
+		*buf = append(*buf, frame...)
+	}
+	return c.seal(*buf)
+}
+
+func (c *conn) seal(plain []byte) error {
+	for record := range slices.Chunk(plain, recordBytes) {
+		if _, err := c.tls.Write(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

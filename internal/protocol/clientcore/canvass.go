@@ -1,0 +1,279 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A question goes to one member, which gathers the signed words of all. That one can only leave some out, or keep them back.
+// So the first is the nearest, and any further ones are drawn at random, which liars cannot arrange to be.
+
+const (
+	// If the words are not enough, a canvass asks again after soonestCanvass, and then half as often each time.
+	soonestCanvass, latestCanvass = 50 * time.Millisecond, 2 * time.Second
+	// Once the pause is longer than lateCanvass, some members may be behind.
+	lateCanvass = 300 * time.Millisecond
+	// A call is not given up for being slow, since its answer is the nearest to being done. It lasts
+	// for canvassTime, or after renewCanvass until all the other members have been called too.
+	renewCanvass, canvassTime = 15 * time.Second, 2 * time.Minute
+	// At most maxRounds questions wait for an answer at once, and the others take turns.
+	maxRounds = 64
+)
+
+// rounds is the places for those.
+type rounds struct {
+	open    int
+	waiting []waiter // oldest first
+}
+
+// admitRounds gives the free places to those who wait for them.
+func (m *Machine) admitRounds() {
+	for r := &m.rounds; len(r.waiting) > 0 && r.open < maxRounds; {
+		w := r.waiting[0]
+		r.waiting[0], r.waiting = waiter{}, r.waiting[1:]
+		if !w.scope.over() {
+			r.open++
+			w.then(nil)
+		}
+	}
+}
+
+// tally takes the words that members have signed while serving under one key, and says when they are enough.
+// Any quorum of those shares an honest member with any other, and all that went before the key is in its root.
+type tally func(from quorum.PublicKey, answer *call.Word) (enough bool)
+
+// canvass asks the members a question, again and again. It starts a new tally under each key.
+type canvass struct {
+	m        *Machine
+	identity *Identity
+	scope    scope
+	question call.Question
+	newTally func(quorum.Roster) tally
+	tally    tally
+	heard    *hearing // also the words that came along with those which were enough
+	then     func()
+	outdated func() // unless nil, it ends the canvass if a member refuses the question's device
+
+	pause  time.Duration
+	placed bool        // among the rounds, which it is until an answer comes
+	alarm  timer.Timer // for calling further members
+	latest time.Time   // when it last did
+	late   int         // how often it has had to
+	called []*member   // the latest last
+	open   map[*member]*asking
+}
+
+// asking is one call, and the fetching of any new key that its answer names.
+type asking struct {
+	scope scope
+	since time.Time
+	near  bool // its member was chosen for being so
+}
+
+// canvass goes on once a tally is satisfied, unless sc ends first.
+func (m *Machine) canvass(sc *scope, id *Identity, question call.Question, newTally func(quorum.Roster) tally, then func()) *canvass {
+	question.Asker, question.Nonce = id.Secret.Public(), m.rand.Uint64()
+	c := &canvass{
+		m: m, identity: id, scope: scope{parent: sc}, question: question, newTally: newTally, then: then,
+		pause: soonestCanvass, open: map[*member]*asking{},
+	}
+	c.round()
+	return c
+}
+
+func (c *canvass) round() {
+	m := c.m
+	m.section.whenReady(&c.scope, func(err error) {
+		if err != nil {
+			c.rest(0)
+			return
+		}
+		m.rounds.waiting = append(m.rounds.waiting, waiter{scope: &c.scope, then: func(error) {
+			c.placed = true
+			c.call(1)
+		}})
+		m.admitRounds()
+	})
+}
+
+// leave gives up its place.
+func (c *canvass) leave() {
+	if c.m.timers.Stop(&c.alarm); c.placed {
+		c.placed = false
+		c.m.rounds.open--
+		c.m.soon(waiter{then: func(error) { c.m.admitRounds() }})
+	}
+}
+
+// rest plans the next round. The pause is as long as the last answer took, so a slow section is asked more rarely.
+// But a useless answer puts the next call off little further than silence would have.
+func (c *canvass) rest(took time.Duration) {
+	if c.leave(); c.scope.over() {
+		return
+	}
+	wait := max(c.pause, min(took, laterWait-c.m.now.Sub(c.latest)))
+	if c.pause == latestCanvass {
+		wait = max(wait, min(c.m.section.busyFor(), leastWait))
+		c.m.section.refreshSoon() // the section may have moved on
+	}
+	c.m.set(new(timer.Timer), &c.scope, c.m.jitter(wait), c.round)
+	c.pause = min(2*c.pause, latestCanvass)
+}
+
+// overdue calls two more members, or one if over a third have open calls, since one of those is honest.
+func (c *canvass) overdue() {
+	switch c.late++; {
+	case c.scope.over():
+		c.leave()
+	case len(c.open) < c.m.section.witnesses():
+		c.call(2)
+	case c.m.section.busy() && c.m.now.Sub(c.latest) < longestWait:
+		c.m.set(&c.alarm, nil, laterWait, c.overdue)
+	default:
+		c.m.section.refreshSoon()
+		c.call(1)
+	}
+}
+
+// call puts the question to so many further members.
+func (c *canvass) call(count int) {
+	m, key := c.m, c.m.section.key
+	first := c.question.Key != key.Ref
+	if first {
+		c.question.Key, c.tally = key.Ref, c.newTally(key.Roster)
+		c.heard = &hearing{key.Roster, map[quorum.PublicKey]*call.Word{}}
+		c.pause, c.late, c.called = soonestCanvass, 0, nil
+	}
+	c.question.Again, c.latest = c.pause > lateCanvass, m.now
+	request := call.Marks{Question: c.question, Signature: m.network.Sign(c.identity.Secret, c.question.Digest(m.network))}
+	patience := min(answerTime*time.Duration(1+c.late), laterWait)
+	for range count {
+		to := m.section.best(func(m *member) bool { return slices.Contains(c.called, m) })
+		if !first || to == nil {
+			to = c.draw()
+		}
+		if to != nil {
+			c.ask(request, key.Roster, to, first)
+		}
+		first = false
+	}
+	m.set(&c.alarm, nil, patience, c.overdue)
+}
+
+// draw picks a member, if any is due. All have a turn before any has another, the benched last, and they then keep that order.
+// Even one with an open call has, once that is old: it may have lost power unnoticed, while liars keep answering.
+func (c *canvass) draw() *member {
+	due := slices.DeleteFunc(slices.Clone(c.m.section.members), func(m *member) bool {
+		return c.open[m] != nil && c.m.now.Sub(c.open[m].since) < renewCanvass
+	})
+	fresh := slices.DeleteFunc(slices.Clone(due), func(m *member) bool { return slices.Contains(c.called, m) })
+	sound := slices.DeleteFunc(slices.Clone(fresh), func(m *member) bool { return m.benched(c.m.now) })
+	for _, some := range [][]*member{sound, fresh} {
+		if len(some) > 0 {
+			return some[c.m.rand.IntN(len(some))]
+		}
+	}
+	if i := slices.IndexFunc(c.called, func(m *member) bool { return slices.Contains(due, m) }); i >= 0 {
+		return c.called[i]
+	}
+	return nil
+}
+
+func (c *canvass) ask(request call.Marks, roster quorum.Roster, to *member, near bool) {
+	m := c.m
+	if old := c.open[to]; old != nil {
+		m.end(&old.scope)
+	}
+	a := &asking{scope: scope{parent: &c.scope}, since: m.now, near: near}
+	c.open[to], c.called = a, append(slices.DeleteFunc(c.called, func(m *member) bool { return m == to }), to)
+	ask(m, &a.scope, to, request, canvassTime, func(marked call.Marked, err error) {
+		delete(c.open, to)
+		took := m.now.Sub(a.since)
+		switch {
+		case errors.Is(err, mail.ErrOverloaded):
+			took = overloadBackoff * c.pause
+		case errors.Is(err, mail.ErrDevices) && c.outdated != nil:
+			m.section.fault(to, err)
+			c.then = c.outdated
+			c.finish(to, answerTime)
+			return
+		case err != nil:
+			m.section.fault(to, err)
+			took = 0
+		case request.Key == c.question.Key && c.count(&request, roster, to, &marked):
+			c.finish(to, took)
+			return
+		}
+		if c.placed {
+			c.rest(took)
+		}
+	})
+}
+
+// count gives the tally each member's word that is signed, and reports whether that has had enough.
+func (c *canvass) count(request *call.Marks, roster quorum.Roster, via *member, marked *call.Marked) bool {
+	m, asked := c.m, request.Asked(c.m.network)
+	var signed []quorum.Signed
+	var words []*call.Word
+	var seats quorum.Seats
+	for i := range marked.Answers {
+		answer := &marked.Answers[i]
+		digest := answer.Digest(m.network, asked)
+		for _, signer := range answer.Signers {
+			if seat := roster.Seat(signer.Key); seat >= 0 && !seats.Has(seat) {
+				seats, words = seats.With(seat), append(words, &answer.Word)
+				signed = append(signed, quorum.Signed{Key: signer.Key, Digest: digest, Signature: signer.Signature})
+			}
+		}
+	}
+	if !m.network.AllSigned(signed) { // an honest member passes on none that it has not checked
+		m.section.bench(via, errForgedWord)
+		return false
+	}
+	for i, word := range words {
+		if word.Serving == request.Key {
+			c.heard.words[signed[i].Key] = word
+		}
+	}
+	var ahead []*member
+	for i, word := range words {
+		if word.Serving == request.Key && c.tally(signed[i].Key, word) {
+			return true
+		}
+		if from := m.section.member(signed[i].Key); from != nil && word.Serving.Generation > m.section.key.Generation && c.open[from] == nil {
+			ahead = append(ahead, from)
+		}
+	}
+	if len(ahead) > 0 { // one is asked to prove that, since others might keep the key back
+		from, fetching := ahead[m.rand.IntN(len(ahead))], &asking{since: m.now.Add(canvassTime)} // a long chain may take its time
+		c.open[from] = fetching
+		m.trust.fetch(&c.scope, from, m.trust.home, new(Cost), func(error) {
+			if c.open[from] == fetching {
+				delete(c.open, from)
+			}
+		})
+	}
+	return false
+}
+
+var errForgedWord = fmt.Errorf("%w: it has passed on a word that its member did not sign", chain.ErrInvalid)
+
+// finish ends a canvass. If a member has served promptly while nearer ones were silent, those were at fault.
+func (c *canvass) finish(server *member, took time.Duration) {
+	for _, m := range c.called[:max(slices.Index(c.called, server), 0)] {
+		if a := c.open[m]; a != nil && a.near && c.late > 0 && took < answerTime {
+			c.m.section.bench(m, errMute)
+		}
+	}
+	c.m.end(&c.scope)
+	c.leave()
+	c.then()
+}

@@ -1,0 +1,339 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// cursor is how far an identity has come in one incoming stream. Only acked outlives the machine.
+type cursor struct {
+	yielded, acked mail.Position
+	skips          []Skip // between the two
+	bound          []Bind
+	confirmed      uint64 // so far a quorum is known to have held the stream
+	untold         bool   // the section is yet to be told of acked
+	reminded       bool   // a member had not heard of acked, so the others may not have either
+}
+
+// inbox decides which letters are genuine and next, and looks after acknowledgements.
+type inbox struct {
+	m        *Machine
+	identity *Identity
+	cursors  map[mail.Stream]cursor
+	senders  map[quorum.PublicKey]*correspondent
+	// unconfirmed are the streams whose acknowledgements no quorum is known to have on disk.
+	unconfirmed map[mail.Stream]bool
+	lacking     map[mail.Stream]time.Time // since when no member has held the acknowledged letter of some of those
+	// salvaged is how far each stream has been yielded on its sender's word. No cursor follows from that.
+	salvaged map[mail.Stream]mail.Position
+	scope    scope         // of the telling
+	untold   []mail.Stream // whose cursors say so
+	telling  bool
+
+	standing      standing
+	asked         time.Time // for the list, while it was unplaced
+	awaitingPlace []waiter
+	reader        *reader // the latest
+}
+
+func (m *Machine) inboxOf(id *Identity) *inbox {
+	if id.inbox == nil {
+		id.inbox = &inbox{
+			m: m, identity: id, cursors: map[mail.Stream]cursor{}, senders: map[quorum.PublicKey]*correspondent{},
+			unconfirmed: map[mail.Stream]bool{}, salvaged: map[mail.Stream]mail.Position{},
+			lacking: map[mail.Stream]time.Time{},
+		}
+		if id.Acking == AsListed {
+			id.inbox.standing = unplaced
+		}
+	}
+	return id.inbox
+}
+
+func (in *inbox) restore(r Record) error {
+	var stream mail.Stream
+	var saved savedCursor
+	err := errors.Join(wire.Decode(r.Key[1:], &stream), wire.Decode(r.Value, &saved))
+	at := cursor{yielded: saved.acked, acked: saved.acked, confirmed: saved.acked.Number}
+	if !saved.confirmed {
+		at.confirmed, in.unconfirmed[stream] = 0, true
+	}
+	in.cursors[stream] = at
+	in.sender(stream.Sender).passed += saved.acked.Number
+	return err
+}
+
+// savedCursor is what outlives the machine of a stream. A flush after a restart must know what is still to be confirmed.
+type savedCursor struct {
+	acked     mail.Position
+	confirmed bool
+}
+
+// Code implements the canonical encoding.
+func (s *savedCursor) Code(c *wire.Coder) {
+	s.acked.Code(c)
+	c.Bool(&s.confirmed)
+}
+
+func (in *inbox) saveCursor(stream mail.Stream) {
+	saved := savedCursor{in.cursors[stream].acked, !in.unconfirmed[stream]}
+	in.m.save(in.identity, kv.Key(tableCursor, wire.Encode(&stream)), wire.Encode(&saved))
+}
+
+// advance moves the cursor to a verified letter, unless another member's copy came first. It returns how many letters that skips in its stream.
+func (in *inbox) advance(letter *Signed) (missed uint64, fresh bool) {
+	at := in.cursors[letter.Message.Stream]
+	if letter.Position.Number <= at.yielded.Number {
+		return 0, false
+	}
+	missed, at.yielded = letter.Position.Number-at.yielded.Number-1, letter.Position
+	if missed > 0 {
+		at.skips = append(at.skips, Skip{letter.Message.After.Number - missed, letter.Message.After.Number})
+	}
+	in.cursors[letter.Message.Stream] = at
+	return missed, true
+}
+
+// recipient is whom mail is checked for.
+type recipient struct {
+	address address.Address
+	device  mail.Device
+}
+
+func (in *inbox) recipient() recipient { return recipient{in.identity.address(), in.readingAs()} }
+
+var errSkipped = errors.New("the node skipped mail that was never acknowledged")
+
+func invalidRun(problem string) error {
+	return fmt.Errorf("%w: a run of mail %s", chain.ErrInvalid, problem)
+}
+
+// openRun returns the letters of a run that come after a position, if their sender signed them and they lead to the run's attestation.
+func openRun(n *chain.Network, recipient recipient, run *call.Run, position mail.Position) ([]Signed, error) {
+	a := &run.Attestation
+	letters, err := signedAfter(n, recipient, a.Stream, run, position)
+	if len(letters) == 0 {
+		return nil, err
+	}
+	position = letters[len(letters)-1].Position
+	for _, digest := range run.Later {
+		position = position.Next(n, a.Stream, digest)
+	}
+	if position != a.Position {
+		return nil, invalidRun("does not lead to its attestation")
+	}
+	return letters, nil
+}
+
+// signedAfter returns the letters of a run that come after a position in a stream, if their sender signed
+// them. They must follow that position, or else mail that the recipient itself acknowledged elsewhere.
+func signedAfter(n *chain.Network, recipient recipient, stream mail.Stream, run *call.Run, position mail.Position) ([]Signed, error) {
+	messages := run.Messages
+	if stream.Recipient != recipient.address {
+		return nil, invalidRun("is for someone else")
+	}
+	// A member could otherwise pass a rule off as mail, and the application's acknowledgement would undo it.
+	if stream.IsRule() {
+		return nil, invalidRun("is a rule")
+	}
+	// A member's signature covers its messages but not their attestations, so new mail could be skipped by another stream's cursor.
+	if slices.ContainsFunc(messages, func(m mail.Message) bool { return m.Stream != stream }) {
+		return nil, invalidRun("is of another stream than its attestation")
+	}
+	for len(messages) > 0 && messages[0].Number() <= position.Number {
+		messages = messages[1:]
+	}
+	if len(messages) == 0 {
+		return nil, nil
+	}
+	if start := messages[0].After; start.Number > position.Number {
+		if !excuses(n, run.Ack, recipient.device, stream, start) {
+			return nil, errSkipped
+		}
+		position = start
+	}
+	letters := make([]Signed, len(messages))
+	for i, m := range messages {
+		if m.After != position {
+			return nil, invalidRun("is out of order")
+		}
+		var err error
+		position, err = m.Check(n)
+		if err != nil {
+			return nil, invalidRun("has a message that its sender did not sign")
+		}
+		letters[i] = Signed{m, position}
+	}
+	return letters, nil
+}
+
+// excuses reports whether an acknowledgement lets a run start after a position. Another device's does not.
+// Nor does one of any other position, since a recipient that discards mail signs whatever head a member has listed.
+func excuses(n *chain.Network, ack *mail.Ack, device mail.Device, stream mail.Stream, start mail.Position) bool {
+	switch {
+	case ack == nil || ack.Stream != stream || ack.Position != start:
+		return false
+	case ack.Device == device:
+		return ack.CheckDevice(n) == nil
+	}
+	return ack.Check(n) == nil
+}
+
+// certified is all that the verdict on an attestation depends on, once its certificate is good.
+type certified struct {
+	digest quorum.Hash
+	key    chain.Ref
+	box    mail.Box
+	owner  address.Address
+}
+
+// genuine verifies an attestation, unless one of the same round is among those checked.
+func (in *inbox) genuine(sc *scope, from *member, a *mail.Attestation, checked map[certified]bool, then func(error)) {
+	m := in.m
+	round := certified{a.Digest(m.network), a.Key, a.Box, a.Stream.Owner(a.Box)}
+	if checked[round] {
+		m.soon(waiter{scope: sc, then: then})
+		return
+	}
+	m.trust.keyOf(sc, from, a, &chain.Proof{}, new(Cost), func(_ chain.Trusted, err error) {
+		if err == nil {
+			err = a.VerifyGenuine(m.network, m.trust.verifier, m.trust.now())
+		}
+		checked[round] = err == nil
+		m.soon(waiter{sc, then, err})
+	})
+}
+
+// sign acknowledges some streams as far as their cursors say. The inbox must be placed.
+func (in *inbox) sign(streams []mail.Stream) []mail.Ack {
+	acks := make([]mail.Ack, len(streams))
+	for i, stream := range streams {
+		acks[i] = in.identity.Device.Ack(in.m.network, in.identity.Secret, stream, in.cursors[stream].acked)
+	}
+	return acks
+}
+
+// remind repeats the acknowledgements that a member has evidently not seen.
+// If that fails, the same mail will prompt it again.
+func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
+	var streams []mail.Stream
+	for i := range runs {
+		stream, messages := runs[i].Attestation.Stream, runs[i].Messages
+		at := in.cursors[stream]
+		if len(messages) > 0 && messages[0].After.Number < at.acked.Number && in.identity.Acking != AsNobody {
+			streams = append(streams, stream)
+			at.reminded, in.unconfirmed[stream] = true, true
+			in.cursors[stream] = at
+		}
+	}
+	if len(streams) == 0 || in.standing != placed {
+		in.tellSoon(streams...)
+		then()
+		return
+	}
+	in.acknowledge(sc, to, append(in.sign(streams), in.signServed(runs)...), func(err error) {
+		if errors.Is(err, mail.ErrDevices) {
+			in.tellSoon(streams...)
+		}
+		then()
+	})
+}
+
+// acknowledge saves the cursors first. Otherwise a reader that was killed in between would be told that it had missed that mail.
+func (in *inbox) acknowledge(sc *scope, to *member, acks []mail.Ack, then func(error)) {
+	const perAck = time.Millisecond
+	device := in.identity.Device
+	limit := readPatience + in.m.section.accepting.overdue() + answerTime + time.Duration(len(acks))*perAck
+	in.m.sync(sc, in.identity, func() {
+		ask(in.m, sc, to, call.Acknowledge{Acks: acks}, limit, func(_ call.Done, err error) {
+			if errors.Is(err, errTimeout) {
+				err = errMute
+			}
+			in.doubt(device, err)
+			then(err)
+		})
+	})
+}
+
+// ackOne acknowledges a stream up to a position.
+func (in *inbox) ackOne(stream mail.Stream, position mail.Position) {
+	at := in.cursors[stream]
+	position = at.whole(position)
+	if position.Number <= at.acked.Number || position.Number > at.yielded.Number {
+		return
+	}
+	at.acked, in.unconfirmed[stream] = position, true
+	for len(at.skips) > 0 && at.skips[0].to <= position.Number {
+		at.skips = at.skips[1:]
+	}
+	in.cursors[stream] = at
+	in.saveCursor(stream)
+	in.tellSoon(stream)
+}
+
+// tellSoon has the section told how far some streams are acknowledged.
+func (in *inbox) tellSoon(streams ...mail.Stream) {
+	for _, stream := range streams {
+		if at := in.cursors[stream]; !at.untold {
+			at.untold, in.untold = true, append(in.untold, stream)
+			in.cursors[stream] = at
+		}
+	}
+	if len(streams) > 0 && !in.telling {
+		in.telling = true
+		in.m.soon(waiter{scope: &in.scope, then: func(error) { in.tell() }})
+	}
+}
+
+// tell hands acknowledgements to the section, one call at a time, so that they gather while it is busy.
+func (in *inbox) tell() {
+	streams, gaps := in.untold, 0
+	for _, stream := range streams {
+		at := in.cursors[stream]
+		at.untold = false
+		in.cursors[stream] = at
+	}
+	in.untold = nil
+	in.m.section.retry(&in.scope, func(to *member, done func(error)) {
+		in.whenPlaced(&in.scope, func(err error) {
+			if err != nil {
+				done(nil) // if the device is listed later, it is served that mail again, and reminds the section
+				return
+			}
+			in.acknowledge(&in.scope, to, in.sign(streams), func(err error) {
+				if errors.Is(err, mail.ErrGap) {
+					gaps++
+				}
+				if gaps >= len(in.m.section.members) {
+					err = nil // none of them holds that mail, and one that comes to serve it is reminded
+				}
+				done(err)
+			})
+		})
+	}, in.told)
+}
+
+// betweenAcks spares the section a reader that acknowledges faster than calls return. Every member checks each.
+const betweenAcks = 50 * time.Millisecond
+
+// told goes on from the outcome of a call.
+func (in *inbox) told(failure error) {
+	switch {
+	case failure != nil: // the same acknowledgements are being tried on another member
+	case len(in.untold) == 0:
+		in.telling = false
+	default:
+		in.m.set(new(timer.Timer), &in.scope, betweenAcks, in.tell)
+	}
+}

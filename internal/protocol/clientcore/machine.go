@@ -1,0 +1,250 @@
+// Package clientcore is a client's policy as a state machine: whom to ask, how
+// long to wait, what to believe and what to do next. Package client drives it
+// with sockets, a file and the clock, and the simulator drives the same code.
+//
+// A driver hands a Machine its inputs with Step, and ends each turn with Flush,
+// which returns the Effects to carry out. The machine does no I/O, reads no
+// clock and starts no goroutine, and the same inputs give the same effects.
+//
+// One machine knows one section: its key, its members and how well they serve.
+// Any number of identities in that section can share it, and one that is idle
+// is a struct of a few words, with no timer.
+//
+// The parts are these. Each uses only those before it, except that a fetched
+// census is handed to the section.
+//
+//   - work.go keeps the calls, checks and waits that are under way.
+//   - trust.go holds the verifier, and fetches the proof that it lacks.
+//   - section.go, refresh.go and member.go find the members, and rank them.
+//   - busy.go and silence.go tell when the section is to be left alone.
+//   - stream.go holds signed messages until a verified receipt covers them, and rank.go orders one stream after another.
+//   - resume.go goes on in a stream that an earlier client has given up.
+//   - hold.go keeps messages back until their application lets them go.
+//   - recount.go settles a stream in which another copy of its sender has gone on.
+//   - rollback.go tells when the section has lost what it had, and goes on.
+//   - canvass.go asks a quorum how far some streams have come.
+//   - inbox.go and the read files verify, order and acknowledge mail.
+//   - The send_ files decide which member gets which message, and when. Nothing
+//     else knows more of them than the methods of the type sender.
+//
+// Whatever the sending policy and the nodes do, three things hold. A message is
+// on disk before any node sees it. A result reports only what was verified under
+// a key that counts. An identity is given each letter once, in its sender's order.
+package clientcore
+
+import (
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Config is what a machine is told.
+type Config struct {
+	Network *chain.Network
+	// Home is the identity whose section the machine follows, and among whose records it keeps its keys.
+	Home *Identity
+	// Saved are Home's records, in the order of their keys.
+	Saved []Record
+	// Seeds are the base URLs of nodes to start from, besides the anchors.
+	Seeds []string
+	// Walk makes it check every link, and take no base.
+	// client.Config.Walk says what that gains, and when to pay for it. See journal/first-contact.md.
+	Walk bool
+	// Keys are trusted without proof, and Censuses may include that of Home's section.
+	Keys     []*chain.Key
+	Censuses []*chain.Census
+	// Memory, unless nil, is where the verifier keeps its records. It may hold some already.
+	Memory kv.Store
+	// Entropy seeds the machine's choices, none of which is secret.
+	Entropy uint64
+	Log     *slog.Logger
+}
+
+// The values of Identity.Resend that are not a time.
+const (
+	// OnFailure sends an accepted message again only if its member fails, or keeps the receipt until its key has retired.
+	OnFailure time.Duration = -1
+	// Once, which is for tests, never sends a message again that is even certified, and so leaves its delivery to the section alone. Its receipt may never come.
+	Once time.Duration = -2
+)
+
+// Identity is someone for whom a machine acts. The driver fills in the exported fields.
+type Identity struct {
+	Secret *quorum.Secret
+	// Resend is how long an accepted message waits for its receipt before it is sent again.
+	Resend time.Duration
+	// Device is its place in the list of devices. Mail is kept until each has acknowledged it.
+	Device mail.Device
+	Acking Acking
+	// Durable says that the driver has a disk for it. Without one it gets no records and no syncs.
+	Durable bool
+	// Holds keeps each of its messages from the nodes, restored ones too, until a Release.
+	// client.Config.Hold says what that gains, and when to turn it on. See journal/bugs/K11.md.
+	Holds bool
+	// Recall has it ask a quorum what it has acknowledged of a stream, before it yields a letter from that.
+	// Flushed mail then never comes again, even to a reader with no state; that gain has no figure. Package client always turns it on. It is off
+	// for simulated readers that never restart, since it takes a call to each member. See journal/bugs/PR6.md.
+	Recall bool
+	Owner  any // for the driver's use
+
+	inbox    *inbox // nil until it has read something
+	lastPass time.Time
+	history  history
+}
+
+func (id *Identity) address() address.Address { return mail.AddressOf(id.Secret.Public()) }
+
+// pass signs a pass for a node. No two of an identity's have the same time, since a node lets each open only one Read.
+func (m *Machine) pass(id *Identity, node quorum.PublicKey) mail.Pass {
+	id.lastPass = timer.Later(chain.Millis(m.now), id.lastPass.Add(time.Millisecond))
+	if id.lastPass.Sub(m.now) > m.network.Params.Skew/4 { // the clock was set back, or passes are made faster than it ticks
+		id.lastPass = chain.Millis(m.now)
+	}
+	return mail.NewPass(m.network, id.Secret, node, id.lastPass)
+}
+
+// Pass signs a pass for a call that the driver makes itself.
+func (m *Machine) Pass(id *Identity, node quorum.PublicKey) mail.Pass { return m.pass(id, node) }
+
+// Machine is the client of one section. It is not safe for concurrent use.
+type Machine struct {
+	network *chain.Network
+	home    *Identity
+	log     *slog.Logger
+	rand    *rand.Rand
+	now     time.Time
+	effects Effects
+
+	timers   timer.Queue
+	runnable []waiter
+	calls    map[call.ID]*exchange
+	lastCall call.ID
+
+	trust     trust
+	section   section
+	sender    sender
+	rounds    rounds
+	rollbacks int // counts the outgoing streams that have been found rolled back
+	// unasked are the identities that have been restored since the last Connect.
+	unasked []*Identity
+}
+
+// New restores a machine. It asks nothing of the network until it is given something to do.
+func New(config Config, now time.Time) (*Machine, error) {
+	m := &Machine{
+		network: config.Network, home: config.Home, log: config.Log, now: now,
+		rand: rand.New(rand.NewPCG(config.Entropy, 0)), calls: map[call.ID]*exchange{},
+	}
+	m.sender = sender{m: m, window: maxOpen}
+	if err := m.trust.open(m, &config); err != nil {
+		return nil, err
+	}
+	err := m.section.open(m, &config)
+	m.trust.untimed = m.trust.head().Generation == 0 && m.section.key.Key == nil && len(config.Keys) == 0
+	return m, err
+}
+
+// Restore takes an identity's records, in the order of their keys. It returns the
+// identity's streams, and resumes sending whatever in them has no receipt.
+func (m *Machine) Restore(id *Identity, saved []Record) ([]*Stream, error) {
+	for r := range inTable(saved, tableCursor) {
+		if err := m.inboxOf(id).restore(r); err != nil {
+			return nil, err
+		}
+	}
+	for r := range inTable(saved, tableDevice) {
+		if id.Acking == AsListed {
+			if err := wire.Decode(r.Value, &id.Device); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for r := range inTable(saved, tableMissed) {
+		if err := m.inboxOf(id).restoreMissed(r); err != nil {
+			return nil, err
+		}
+	}
+	for r := range inTable(saved, tableLacking) {
+		if err := m.inboxOf(id).restoreLacking(r); err != nil {
+			return nil, err
+		}
+	}
+	m.unasked = append(m.unasked, id)
+	return m.restoreStreams(id, saved)
+}
+
+// Step takes one input.
+func (m *Machine) Step(now time.Time, input Input) {
+	m.now = now
+	input.apply(m)
+}
+
+// Flush does all that is due, and ends the turn.
+func (m *Machine) Flush(now time.Time) Effects {
+	m.now = now
+	for m.runWaiters(); m.timers.Due(now); m.runWaiters() {
+		m.timers.RunFirst()
+	}
+	effects := m.effects
+	m.effects = Effects{}
+	effects.WakeAt = m.timers.Next()
+	return effects
+}
+
+// Verifier returns the machine's verifier. What is done to it is saved with the next turn's records.
+func (m *Machine) Verifier() *chain.Verifier { return m.trust.verifier }
+
+func (m *Machine) report(result Result) { m.effects.Results = append(m.effects.Results, result) }
+
+// jitter keeps clients that failed together from coming back together.
+func (m *Machine) jitter(d time.Duration) time.Duration {
+	return d - time.Duration(m.rand.Int64N(int64(d/4)+1))
+}
+
+// backoff is the wait after some failures in a row. The first few cost next to
+// nothing, since they are most likely one node's and another will do.
+func (m *Machine) backoff(failures int) time.Duration {
+	n := time.Duration(min(max(failures-1, 0), 20))
+	return m.jitter(n * n * 2500 * time.Microsecond)
+}
+
+// The tables of an identity's records, by the first byte of their keys. A driver may keep others beside them.
+const (
+	tableChain   = 'c' // the verifier's archive
+	tableCensus  = 'h' // the census of the section
+	tableMoves   = 'v' // those of its members
+	tableStream  = 's' // by recipient and base: a stream, and how far it has receipts
+	tableMessage = 'm' // by recipient, and base plus number: the messages after that
+	tableGivenUp = 'g' // by recipient: the record of a stream, as it was when its client closed
+	tableMissed  = 'n' // by sender: how many of its letters were skipped, and how many have been reported as missed
+	tableLacking = 'l' // by incoming stream: since when no member has held the letter that is acknowledged
+	tableDevice  = 'p' // the latest place in the list of devices, which is not signed for until a quorum confirms it
+	tableCursor  = 'r' // by incoming stream: how far it is acknowledged, and whether a quorum has that
+)
+
+func inTable(records []Record, table byte) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for _, r := range records {
+			if r.Key[0] == table && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// save puts a value among an identity's records, or deletes the key if the value is nil.
+func (m *Machine) save(id *Identity, key, value []byte) {
+	if id.Durable {
+		m.effects.Records = append(m.effects.Records, Record{id, key, value})
+	}
+}

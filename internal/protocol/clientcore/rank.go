@@ -1,0 +1,247 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A client cannot know that its records are the latest, so it opens new streams whenever it starts, but for resume.go.
+// This file is the sender's part in ordering them, and read_order.go is the reader's.
+//
+// A message's rank is the time on its identity's clock (history.go), which runs above all that earlier clients have sent.
+// If earlier mail to the recipient may still be on its way, or the history has not come, a stream's first message asks instead.
+// The sender shows it to nobody until a quorum has given its highest rank, each member once all that it held when first asked
+// has a receipt. Whatever was accepted before is held by an honest one of that quorum, so it is now delivered, and ranked lower.
+
+// rankLeeway is how far below its clock a message that has asked may be ranked. The lower it is, the slower may be the clock of
+// another client that sends next. It must stay above the ranks of the streams that the section has forgotten.
+const rankLeeway = time.Hour
+
+var errUnranked = errors.New("too few members agree that the earlier mail to this recipient is delivered")
+
+// ordering is what a stream knows of its place among its sender's.
+type ordering struct {
+	ordered   bool       // its messages have ranks
+	unranked  bool       // no node may see the first of the queue yet
+	ranking   *scope     // nil unless the section is being asked
+	above     uint64     // the rank that it is to follow, if an earlier question has given that
+	refuser   *member    // has said that the first of the queue is outranked
+	outranked uint64     // the number of the last message of which that was heeded
+	earlier   *receipted // the latest before it that has a receipt, until the section has been asked about that
+}
+
+// OpenStream returns a stream that is read after all mail to its recipient that is accepted by now, and
+// after all of last. That is the identity's latest stream to the recipient, or nil, and takes no more messages.
+func (m *Machine) OpenStream(id *Identity, name mail.Stream, last *Stream) *Stream {
+	s := m.NewStream(id, name)
+	if s.ordered, s.before = true, last; last != nil {
+		s.base = last.Count()
+	}
+	return s
+}
+
+// Base returns how many messages were submitted under earlier names than the stream's.
+func (s *Stream) Base() uint64 { return s.base }
+
+// Count returns how many messages have been submitted to the stream and to those before it.
+func (s *Stream) Count() uint64 { return s.base + s.Tail().Number }
+
+// first returns the stream whose messages are next to go.
+func (s *Stream) first() *Stream {
+	for before := s.before; before != nil; before = before.before {
+		if len(before.queue) > 0 {
+			s = before
+		}
+	}
+	return s
+}
+
+// follow puts a stream behind the one before it, as its first message is saved or restored.
+func (s *Stream) follow() {
+	for ; s.before != nil && len(s.before.queue) == 0; s.before = s.before.before {
+		s.m.save(s.identity, s.before.headKey(), nil)
+		if earlier := s.before.receipted(); s.earlier == nil && earlier.number > 0 {
+			s.earlier = &earlier
+		}
+	}
+	if s.before != nil {
+		s.before.next = s
+	}
+}
+
+// giveWay lets the next stream go, once nothing of this one is left.
+func (s *Stream) giveWay() {
+	if next := s.next; next != nil && len(s.queue) == 0 {
+		next.follow()
+		s.m.sender.changed(next)
+	}
+}
+
+// NextRank returns the rank with which to sign the next message. A message that is submitted with none is signed again.
+func (s *Stream) NextRank(now time.Time) uint64 {
+	if !s.ordered {
+		return 0
+	}
+	if len(s.queue) > 0 {
+		return s.identity.history.tick(now) | 1 // only the first of the queue could ask anew
+	}
+	return s.identity.history.tick(now)
+}
+
+// giveRank ranks a message as it is submitted, or marks it as one that must ask.
+func (s *Stream) giveRank(message *mail.Message) {
+	if !s.ordered {
+		return
+	}
+	if message.Number() == 1 && (s.base > 0 || !s.identity.history.clears(s.name.Recipient)) {
+		s.unranked = true
+	}
+	if s.unranked && len(s.queue) == 0 {
+		message.SetRank(s.m.network, s.identity.Secret, mail.Unranked)
+	} else if message.Rank == 0 || message.Rank < s.identity.history.floor {
+		message.SetRank(s.m.network, s.identity.Secret, s.NextRank(s.m.now))
+	}
+}
+
+// askRank learns the rank of the first of the queue, unless that is under way.
+func (s *Stream) askRank() {
+	if s.ranking != nil || len(s.queue) == 0 {
+		return
+	}
+	s.ranking, s.trouble = new(scope), errUnranked
+	asked := []receipted{s.receipted()}
+	if s.earlier != nil {
+		asked = append(asked, *s.earlier)
+	}
+	question, history := outboxQuestion(asked...), &s.identity.history
+	if !history.known() {
+		question.Floor = history.tick(s.m.now)
+	}
+	var others *pastTally
+	var said *heads
+	newTally := func(roster quorum.Roster) tally {
+		others, said = s.newPastTally(roster), newHeads(roster, len(asked))
+		return func(from quorum.PublicKey, word *call.Word) bool {
+			said.add(from, word)
+			others.add(from, word)
+			for i, r := range asked {
+				if !said.settled(i, r.number) {
+					return false
+				}
+			}
+			return others.agreed
+		}
+	}
+	var c *canvass
+	c = s.m.canvass(s.ranking, s.identity, question, newTally, func() {
+		c.heard.repeat(s.m.historyTally(s.identity, c.heard.roster, question.Floor))
+		s.ranking, s.trouble, s.earlier = nil, nil, nil
+		if len(asked) > 1 {
+			s.reportLoss(said, 1, asked[1])
+		}
+		// Messages that cannot move are offered first, which mends an outbox that alone has forgotten.
+		if s.doubtful() == 0 && s.reportLoss(said, 0, asked[0]) {
+			s.leaveLost()
+			return
+		}
+		s.rank(others)
+	})
+}
+
+// pastTally finds a quorum that has delivered a sender's other streams, and agrees whether it has delivered this one's message.
+type pastTally struct {
+	stream      *Stream
+	roster      quorum.Roster
+	first       map[quorum.PublicKey]call.Word // of each member's words
+	said        map[quorum.PublicKey]call.Past // by those who owe none of what they held then
+	signed      map[mail.SignedRank]bool
+	own, agreed bool
+	waited      bool // some member has named mail without a receipt
+}
+
+func (s *Stream) newPastTally(roster quorum.Roster) *pastTally {
+	return &pastTally{
+		stream: s, roster: roster, signed: map[mail.SignedRank]bool{},
+		first: map[quorum.PublicKey]call.Word{}, said: map[quorum.PublicKey]call.Past{},
+	}
+}
+
+func (t *pastTally) add(from quorum.PublicKey, answer *call.Word) {
+	name, top := t.stream.name, answer.Past.Top
+	if t.agreed || !t.signed[top] && !top.SignedBy(t.stream.m.network, name.Sender) {
+		return
+	}
+	t.signed[top] = true
+	// Words may be passed on in any order. One with a lower rank is older, and what a later one has cleared is not in it.
+	if old, heard := t.first[from]; !heard || top.Rank < old.Past.Top.Rank {
+		t.first[from] = *answer
+	}
+	// If a member holds this very message, a copy of the records has given it a rank, and others may count on that.
+	owes := func(now call.Span) bool {
+		return now.Nonce == name.Nonce || slices.ContainsFunc(t.first[from].Pending, func(then call.Span) bool {
+			return then.Nonce == now.Nonce && now.Released < then.Head
+		})
+	}
+	if delete(t.said, from); !slices.ContainsFunc(answer.Pending, owes) {
+		t.said[from] = answer.Past
+	}
+	t.own, t.waited = answer.Past.Own, t.waited || len(answer.Pending) > 0
+	t.agreed = len(t.ranks()) >= t.roster.Quorum()
+}
+
+// ranks returns those of the members that count.
+func (t *pastTally) ranks() (ranks []uint64) {
+	for _, past := range t.said {
+		if past.Own == t.own {
+			ranks = append(ranks, past.Top.Rank)
+		}
+	}
+	return ranks
+}
+
+// rank lets the first of the queue go. If a copy of the records has had it delivered, it stays unranked
+// and only asks for its receipt. With another rank, a member could move the message behind later ones.
+//
+// For the same reason a quorum must lack the message at a time when the rank that it follows had been signed.
+// Unless all of this quorum name that rank, a further question shows it.
+func (s *Stream) rank(past *pastTally) {
+	if !past.own {
+		if ranks := past.ranks(); s.above == 0 {
+			s.above = slices.Max(ranks)
+			if slices.Min(ranks) < s.above {
+				s.askRank()
+				return
+			}
+		}
+		s.signAbove(s.above, past.waited)
+	}
+	s.unranked, s.above, s.refuser = false, 0, nil
+	s.m.sender.changed(s)
+}
+
+// signAbove gives the first of the queue an odd rank just above one. It never lowers a rank that it has had.
+//
+// A message that may bear another rank too takes a smaller step. The outbox may keep only that other, and a later
+// message that follows the same rank as this one must still come after it.
+func (s *Stream) signAbove(above uint64, waited bool) {
+	const refusedStep, restoredStep, freshStep = 1, 3, 5
+	first, least, step := &s.queue[0].Message, mail.RankAt(s.m.now.Add(-rankLeeway)), uint64(freshStep)
+	if s.queue[0].rewrite == nil {
+		step = restoredStep
+	}
+	if s.refuser != nil {
+		least, step = first.Rank, refusedStep
+		if above < least && !waited {
+			s.m.section.bench(s.refuser, errNotOutranked)
+		}
+	}
+	first.SetRank(s.m.network, s.identity.Secret, max(above+step, least)|1)
+	s.identity.history.raise(first.Rank)
+	s.m.save(s.identity, s.messageKey(first.Number()), wire.Encode(first))
+}

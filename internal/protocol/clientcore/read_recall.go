@@ -1,0 +1,229 @@
+package clientcore
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A reader's records may be old or lost, and any member may serve mail that has been acknowledged.
+// So acknowledgements are written to one quorum, and read from another. One question, as a reading begins, clears all
+// streams that are newer than any which has been acknowledged. The others are asked about before their letters are yielded.
+
+var (
+	errUnconfirmed = errors.New("too few members say that they have the acknowledgements")
+	errUnrecalled  = errors.New("too few members agree on what has been acknowledged")
+)
+
+// Confirm is finished once a quorum has all of an identity's acknowledgements so far on disk.
+type Confirm struct {
+	Task     *Task
+	Identity *Identity
+}
+
+func (c Confirm) apply(m *Machine) {
+	in := m.inboxOf(c.Identity)
+	c.Task.trouble = errUnconfirmed
+	in.confirm(c.Task, slices.SortedFunc(maps.Keys(in.unconfirmed), compareStreams))
+}
+
+func compareStreams(a, b mail.Stream) int { return call.CursorAt(a, 0).Compare(call.CursorAt(b, 0)) }
+
+func (in *inbox) confirm(t *Task, streams []mail.Stream) {
+	if len(streams) == 0 || in.identity.Acking == AsNobody {
+		in.m.finish(t, nil)
+		return
+	}
+	in.whenPlaced(&t.scope, func(err error) {
+		if err != nil {
+			in.m.finish(t, err)
+			return
+		}
+		some := streams[:min(len(streams), call.MaxMarks)]
+		q := call.Question{Box: mail.Inbox, Device: in.identity.Device, Streams: some, Acks: in.sign(some)}
+		in.m.sync(&t.scope, in.identity, func() { in.store(t, q, streams) })
+	})
+}
+
+// store has a quorum take the acknowledgements of a question, which are those of the first of some streams.
+// If a member has another list of devices, they are signed again once that has been fetched.
+func (in *inbox) store(t *Task, q call.Question, streams []mail.Stream) {
+	for _, ack := range q.Acks {
+		q.Reached = append(q.Reached, call.Number(ack.Position.Number))
+	}
+	var tallied *storeTally
+	newTally := func(roster quorum.Roster) tally {
+		tallied = &storeTally{inbox: in, acks: q.Acks, said: newHeads(roster, len(q.Acks)), stored: map[quorum.PublicKey][]call.Number{}}
+		return tallied.add
+	}
+	c := in.m.canvass(&t.scope, in.identity, q, newTally, func() {
+		tallied.conclude()
+		for _, ack := range q.Acks {
+			if in.cursors[ack.Stream].acked == ack.Position {
+				delete(in.unconfirmed, ack.Stream)
+				in.saveCursor(ack.Stream)
+			}
+		}
+		in.confirm(t, streams[len(q.Acks):])
+	})
+	if in.identity.Acking == AsListed {
+		c.outdated = func() {
+			in.doubt(q.Device, mail.ErrDevices)
+			in.confirm(t, streams)
+		}
+	}
+}
+
+// Recall is finished once Acked says how far each of up to call.MaxMarks streams has been acknowledged or discarded, here or elsewhere.
+type Recall struct {
+	Task     *Task
+	Identity *Identity
+	Streams  []mail.Stream
+	Acked    []call.Number
+}
+
+func (r Recall) apply(m *Machine) {
+	r.Task.trouble = errUnrecalled
+	q := call.Question{Box: mail.Inbox, Device: r.Identity.Device, Streams: r.Streams}
+	m.canvass(&r.Task.scope, r.Identity, q, func(roster quorum.Roster) tally { return recollection(roster, r.Acked) }, func() { m.finish(r.Task, nil) })
+}
+
+// askUntouched learns which streams need no question of their own. Nothing waits for it.
+func (r *reader) askUntouched() {
+	if !r.identity.Recall {
+		return
+	}
+	var c *canvass
+	c = r.m.canvass(r.m.briefly(&r.task.scope), r.identity, call.Question{Box: mail.Inbox}, func(roster quorum.Roster) tally {
+		return func(quorum.PublicKey, *call.Word) bool { return len(c.heard.words) >= roster.Quorum() }
+	}, func() { r.noteUntouched(c.heard) })
+}
+
+// noteUntouched takes the lowest Serial that a quorum calls untouched, and its word that nothing is unread.
+// An honest one of those has any acknowledgement that was confirmed, and any mail that has a receipt.
+func (r *reader) noteUntouched(heard *hearing) {
+	var serials []uint64
+	empty := 0
+	for _, word := range heard.words {
+		if !word.Unread {
+			empty++
+		}
+		serials = append(serials, uint64(word.Untouched))
+	}
+	r.upToDate = r.upToDate || empty >= heard.roster.Quorum()
+	slices.Sort(serials)
+	r.untouched = min(r.untouched, serials[heard.roster.Quorum()-1])
+}
+
+// isNew reports whether a run is of a stream that cannot have been acknowledged, from a sender of whom nothing can have been missed.
+func (r *reader) isNew(a *mail.Attestation) bool {
+	return a.Box == mail.Outbox && a.Others == 0 && a.Stream.Serial() >= r.untouched
+}
+
+// question returns what a quorum must be asked before a batch is yielded, and notes the streams that need no asking.
+func (r *reader) question(b *batch) call.Question {
+	q := call.Question{Box: mail.Inbox, Device: r.readingAs()}
+	for i, letters := range b.letters {
+		a := &b.runs[i].Attestation
+		if len(letters) == 0 || len(q.Streams) == call.MaxMarks || slices.Contains(q.Streams, a.Stream) {
+			continue // or what was had of it would count twice
+		}
+		_, known := r.recalled[a.Stream]
+		switch {
+		case r.needsSurvey(a, letters):
+			q.Streams, q.Reached = append(q.Streams, a.Stream), append(q.Reached, wholeStream)
+		case known:
+		case r.isNew(a):
+			r.recalled[a.Stream] = 0
+		default:
+			q.Streams, q.Reached = append(q.Streams, a.Stream), append(q.Reached, 0)
+		}
+	}
+	return q
+}
+
+// recall goes on once the section has said what the reader must know of a batch's streams.
+// The asking outlasts sc, since the next member will serve the same streams.
+func (r *reader) recall(sc *scope, b *batch, then func()) {
+	var q call.Question
+	if !r.unchecked && r.identity.Recall {
+		q = r.question(b)
+	}
+	if len(q.Streams) == 0 {
+		then()
+		return
+	}
+	again := waiter{scope: sc, then: func(error) { r.recall(sc, b, then) }}
+	if r.recalling = append(r.recalling, again); len(r.recalling) > 1 {
+		return
+	}
+	acked, served := make([]call.Number, len(q.Streams)), b.ends()
+	r.asking, r.task.trouble = &scope{parent: &r.task.scope}, errUnrecalled
+	newTally := func(roster quorum.Roster) tally { return recollection(roster, acked) }
+	var c *canvass
+	c = r.m.canvass(r.asking, r.identity, q, newTally, func() {
+		r.noteMissed(q.Streams, c.heard)
+		r.noteUntouched(c.heard)
+		for i, stream := range q.Streams {
+			r.surveyed[stream] = c.heard.survey(i, served[stream], c.heard.roster.Quorum())
+			if _, known := r.recalled[stream]; !known {
+				r.recalled[stream] = uint64(acked[i])
+			}
+		}
+		r.endRecall()
+	})
+	r.makeDo = func() {
+		for i, stream := range q.Streams {
+			if c.heard != nil {
+				r.surveyed[stream] = c.heard.survey(i, served[stream], len(c.heard.words))
+			}
+		}
+	}
+}
+
+func (r *reader) endRecall() {
+	if len(r.recalling) > 0 {
+		r.m.end(r.asking)
+		r.m.release(r.recalling, nil)
+		r.recalling = nil
+	}
+}
+
+// recollection finds for each stream a number that more than a third have reached, so that the mail up to it really is acknowledged,
+// and that a quorum had not passed when first asked, so that no more was confirmed by then. The acknowledgement itself would
+// not do for the first, since a recipient that discards mail signs whatever head a member has listed.
+func recollection(roster quorum.Roster, acked []call.Number) tally {
+	first, latest := map[quorum.PublicKey][]call.Number{}, map[quorum.PublicKey][]call.Number{}
+	sorted := func(said map[quorum.PublicKey][]call.Number, i int) (numbers []call.Number) {
+		for _, word := range said {
+			numbers = append(numbers, word[i])
+		}
+		slices.Sort(numbers)
+		return numbers
+	}
+	return func(from quorum.PublicKey, answer *call.Word) bool {
+		if len(answer.Acknowledged) != len(acked) {
+			return false
+		}
+		if latest[from] = answer.Acknowledged; first[from] == nil {
+			first[from] = slices.Clone(answer.Acknowledged)
+		}
+		// A liar is held to its lowest word too, since a poll ends once a quorum agrees, and that must then be enough.
+		for i, number := range answer.Acknowledged {
+			first[from][i] = min(first[from][i], number)
+		}
+		if len(first) < roster.Quorum() {
+			return false
+		}
+		for i := range acked {
+			if acked[i] = sorted(latest, i)[len(latest)-roster.Witnesses()]; sorted(first, i)[roster.Quorum()-1] > acked[i] {
+				return false
+			}
+		}
+		return true
+	}
+}

@@ -1,0 +1,140 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// An application sees senders, and not their streams. So its acknowledgements, and what it is told it has missed, span those.
+
+// correspondent is how far an identity has come with one sender.
+type correspondent struct {
+	passed uint64 // the sum of the cursors in its streams
+	gaps
+	missed  uint64 // letters, as far as is known
+	saved   gaps
+	unacked []stretch
+}
+
+// gaps are letters of one sender's that were acknowledged elsewhere. Both counts only grow.
+type gaps struct {
+	skipped uint64 // lie behind the cursors
+	told    uint64 // the application knows of
+}
+
+// Code implements the canonical encoding.
+func (g *gaps) Code(c *wire.Coder) {
+	c.Uint(&g.skipped)
+	c.Uint(&g.told)
+}
+
+// Skip is letters in a row that were acknowledged elsewhere, and not yielded.
+type Skip struct{ after, to uint64 }
+
+// stretch is letters of one stream that were yielded in a row.
+type stretch struct {
+	stream mail.Stream
+	after  uint64 // the number before its first letter
+	end    mail.Position
+	adds   gaps // what its first letter added, until that is acknowledged
+}
+
+func (in *inbox) sender(key quorum.PublicKey) *correspondent {
+	if in.senders[key] == nil {
+		in.senders[key] = new(correspondent)
+	}
+	return in.senders[key]
+}
+
+func (in *inbox) restoreMissed(r Record) error {
+	var key quorum.PublicKey
+	var saved gaps
+	err := errors.Join(wire.Decode(r.Key[1:], &key), wire.Decode(r.Value, &saved))
+	c := in.sender(key)
+	c.gaps, c.saved, c.missed = saved, saved, saved.told
+	return err
+}
+
+// had counts the sender's letters that have been yielded.
+func (c *correspondent) had() uint64 { return c.passed - c.skipped }
+
+// yielded notes a letter that skips some in its stream, and returns how many of its sender's the application is now to be
+// told that it has missed. Those up to the number that was recalled for the stream were counted then.
+func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (missed uint64) {
+	c.passed, c.skipped = c.passed+skipped+1, c.skipped+skipped
+	c.missed = max(c.missed+min(skipped, letter.Message.After.Number-recalled), c.skipped)
+	missed, c.told = c.missed-c.told, c.missed
+	adds := gaps{skipped, missed}
+	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream && adds == (gaps{}) {
+		c.unacked[last].end = letter.Position
+	} else {
+		c.unacked = append(c.unacked, stretch{letter.Message.Stream, letter.Message.After.Number, letter.Position, adds})
+	}
+	return missed
+}
+
+// inherit notes that an earlier machine has yielded a stream up to a position which this one has not reached, and has told of its skips.
+func (in *inbox) inherit(stream mail.Stream, position mail.Position, skips []Skip) {
+	at, c := in.cursors[stream], in.sender(stream.Sender)
+	after := at.yielded.Number
+	var adds gaps
+	for _, skip := range skips {
+		adds.skipped += beyond(skip.to, max(skip.after, after))
+	}
+	c.passed, c.skipped = c.passed+position.Number-after, c.skipped+adds.skipped
+	adds.told = min(adds.skipped, beyond(c.skipped, c.told))
+	c.missed, c.told = max(c.missed, c.skipped), c.told+adds.told
+	c.unacked = append(c.unacked, stretch{stream, after, position, adds})
+	at.yielded = position
+	in.cursors[stream] = at
+}
+
+// ack acknowledges a letter, and all that were yielded before it from its sender, or else only those in its stream.
+// In that case it may be one that only an earlier machine has yielded.
+func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, skips []Skip) {
+	if inStream && position.Number > in.cursors[stream].yielded.Number {
+		in.inherit(stream, position, skips)
+	}
+	c := in.senders[stream.Sender]
+	if c == nil || position.Number <= in.cursors[stream].acked.Number {
+		return
+	}
+	last := slices.IndexFunc(c.unacked, func(s stretch) bool { return s.stream == stream && s.end.Number >= position.Number })
+	if last < 0 {
+		return
+	}
+	saved, left := c.saved, c.unacked[:0]
+	for i, s := range c.unacked[:last+1] {
+		if !inStream || s.stream == stream {
+			end := s.end
+			if i == last {
+				end = position
+			}
+			in.ackOne(s.stream, end)
+			adds := s.adds
+			if end.Number <= s.after { // this machine has skipped the letter, so the cursor passes only a part of that gap
+				adds = gaps{skipped: beyond(adds.skipped, s.after-end.Number)}
+			}
+			c.saved = gaps{c.saved.skipped + adds.skipped, c.saved.told + adds.told}
+			s.adds = gaps{s.adds.skipped - adds.skipped, s.adds.told - adds.told}
+			if end == s.end {
+				continue
+			}
+		}
+		left = append(left, s)
+	}
+	if c.saved != saved {
+		in.m.save(in.identity, kv.Key(tableMissed, stream.Sender[:]), wire.Encode(&c.saved))
+	}
+	// What is left moves up to the later stretches, so that the cost is not that of a long backlog.
+	from := last + 1 - len(left)
+	copy(c.unacked[from:], left)
+	if c.unacked = c.unacked[from:]; len(c.unacked) == 0 {
+		c.unacked = nil
+	}
+}

@@ -1,0 +1,188 @@
+package clientcore
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A receipt shows that a quorum had a message in its outbox, and any later quorum shares an honest member with that one.
+// So if a quorum now says that the outbox ends before it, the section has been rolled back. No third can say so alone.
+// The stream can then never go on, since its next message follows a gap that the client cannot fill.
+
+// ErrRolledBack ends a message that a node may have seen, and whose stream its section has lost since.
+var ErrRolledBack error = rolledBack{}
+
+type rolledBack struct{}
+
+func (rolledBack) Error() string {
+	return "a section has been rolled back, and has lost the message's stream"
+}
+
+// Unwrap makes it a conflict too, which applications already take as "may have arrived".
+func (rolledBack) Unwrap() error { return mail.ErrConflict }
+
+// RolledBack says that a quorum lacks the messages First to Last of a stream, which a quorum once had.
+type RolledBack struct {
+	Identity    *Identity
+	Box         mail.Box
+	Stream      mail.Stream
+	First, Last uint64
+	Base        uint64 // of an outbox's stream, as Stream.Base has it
+	AtRecipient bool   // the stream is the identity's own, and its recipient's section lacks them
+}
+
+func (RolledBack) result() {}
+
+// heads is how far the members say that the boxes of one question reach.
+type heads struct {
+	roster quorum.Roster
+	boxes  int
+	said   map[quorum.PublicKey][]call.Number
+}
+
+func newHeads(roster quorum.Roster, boxes int) *heads {
+	return &heads{roster, boxes, map[quorum.PublicKey][]call.Number{}}
+}
+
+func (h *heads) add(from quorum.PublicKey, word *call.Word) {
+	if len(word.Heads) == h.boxes {
+		h.said[from] = word.Heads
+	}
+}
+
+// below returns the heads of one box that are short of a number, lowest first.
+func (h *heads) below(box int, number uint64) (short []uint64) {
+	for _, said := range h.said {
+		if uint64(said[box]) < number {
+			short = append(short, uint64(said[box]))
+		}
+	}
+	slices.Sort(short)
+	return short
+}
+
+// lost reports whether a quorum is short of a number. An honest member then lacks all that follows the head.
+func (h *heads) lost(box int, number uint64) (head uint64, lost bool) {
+	short := h.below(box, number)
+	if len(short) < h.roster.Quorum() {
+		return 0, false
+	}
+	return short[h.roster.Witnesses()-1], true
+}
+
+// settled reports whether further members could not change what lost says.
+func (h *heads) settled(box int, number uint64) bool {
+	short := len(h.below(box, number))
+	return short >= h.roster.Quorum() || len(h.said)-short > len(h.roster)-h.roster.Quorum()
+}
+
+// receipted is how far one of an identity's streams has receipts.
+type receipted struct {
+	name         mail.Stream
+	base, number uint64
+}
+
+// receipted counts nothing of a stream that was abandoned, whose position has no hash.
+func (s *Stream) receipted() receipted {
+	if s.delivered.Hash == (quorum.Hash{}) {
+		return receipted{name: s.name}
+	}
+	return receipted{s.name, s.base, s.delivered.Number}
+}
+
+// outboxQuestion asks about some of an identity's streams to one recipient.
+func outboxQuestion(streams ...receipted) call.Question {
+	q := call.Question{Box: mail.Outbox}
+	for _, r := range streams {
+		q.Streams, q.Reached = append(q.Streams, r.name), append(q.Reached, call.Number(r.number))
+	}
+	return q
+}
+
+// reportLoss tells the application if a quorum lacks some of a stream's messages that have receipts, and reports whether.
+func (s *Stream) reportLoss(said *heads, box int, r receipted) bool {
+	head, lost := said.lost(box, r.number)
+	if lost {
+		s.m.rollbacks++
+		s.m.report(RolledBack{s.identity, mail.Outbox, r.name, head + 1, r.number, r.base, false})
+	}
+	return lost
+}
+
+// noteGap counts a member's refusal, which may come long after the courier has turned to another.
+func (k *courier) noteGap(from *member) {
+	if !slices.Contains(k.gaps, from) {
+		k.gaps = append(k.gaps, from)
+	}
+	if len(k.gaps) >= k.m.section.witnesses() {
+		k.gaps = nil
+		k.askHead()
+	}
+}
+
+// mayBeLost reports whether another stream has been found rolled back since this one was last known to be whole.
+// This one then asks before it shows its next message, which can still move.
+func (k *courier) mayBeLost() bool {
+	return k.outlasted < k.m.rollbacks && k.receipted().number > 0 && k.doubtful() == 0
+}
+
+// askHead finds out whether a gap that over a third have refused the stream for is a rollback. The courier goes on meanwhile.
+// Those refusals have had the members ask the recipient's section, which mends an outbox that alone has forgotten.
+func (k *courier) askHead() {
+	own := k.receipted()
+	if k.askingHead || own.number == 0 {
+		return
+	}
+	k.askingHead = true
+	rollbacks := k.m.rollbacks
+	var said *heads
+	k.m.canvass(&k.scope, k.identity, outboxQuestion(own), func(roster quorum.Roster) tally {
+		said = newHeads(roster, 1)
+		return func(from quorum.PublicKey, word *call.Word) bool {
+			said.add(from, word)
+			return said.settled(0, own.number)
+		}
+	}, func() {
+		k.askingHead, k.outlasted = false, rollbacks
+		k.nudge()
+		if k.receipted() == own && k.reportLoss(said, 0, own) {
+			k.leaveLost()
+		}
+	})
+}
+
+// doubtful counts the first messages that must not be signed again. A node may have seen them, so they may have been read
+// before the rollback. Or they were restored, and cannot be.
+func (s *Stream) doubtful() int {
+	movable := func(q queued) bool { return q.Position.Number > s.shown && q.rewrite != nil }
+	if i := slices.IndexFunc(s.queue, movable); i >= 0 {
+		return i
+	}
+	return len(s.queue)
+}
+
+// leaveGivenUp follows the word of the recipient's section that it has lost the stream's messages from a number on.
+func (s *Stream) leaveGivenUp(first uint64) {
+	if last := s.delivered.Number; first <= last {
+		s.m.report(RolledBack{s.identity, mail.Outbox, s.name, first, last, s.base, true})
+	}
+	s.leaveLost()
+}
+
+// leaveLost ends the doubtful messages of a stream that has been rolled back, and moves the rest to a new stream.
+func (s *Stream) leaveLost() {
+	doubtful := s.doubtful()
+	if doubtful == len(s.queue) {
+		s.abandon(ErrRolledBack)
+		return
+	}
+	if doubtful > 0 {
+		s.delivered = s.queue[doubtful-1].Position // so that the count goes on
+		s.drop(doubtful)
+		s.m.report(Abandoned{s, ErrRolledBack, len(s.queue)})
+	}
+	s.move()
+}

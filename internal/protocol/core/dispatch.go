@@ -1,0 +1,320 @@
+package core
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/relay"
+	"github.com/lanternet/lanternet/internal/protocol/trust"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// receive hands a peer's message to the part that it is for.
+func (n *node) receive(from quorum.PublicKey, message peer.Message) {
+	switch m := message.(type) {
+	case *peer.Propose:
+		n.rounds.Propose(from, m)
+	case *peer.Vote:
+		n.rounds.Vote(from, m)
+	case *peer.Decline:
+		n.rounds.Decline(from, m)
+	case *peer.Fenced:
+		n.rounds.Fenced(from, m)
+	case *peer.Won:
+		n.rounds.Won(m)
+	case *peer.Release:
+		n.path.release(from, m)
+	case *peer.AskMarks:
+		n.path.polls.AskMarks(from, m)
+	case *peer.TellMarks:
+		n.path.polls.TellMarks(from, m)
+
+	case *peer.Forward:
+		n.path.outbox.Forward(from, m)
+	case *peer.Deferred:
+		n.path.outbox.Deferred(from, m)
+	case *peer.Accepted:
+		n.path.outbox.Accepted(from, m)
+	case *peer.Delivered:
+		n.path.outbox.Delivered(from, m)
+	case *peer.Greeting:
+		n.path.outbox.Greeting(from, m)
+	case *peer.Certified:
+		n.path.inbox.Certified(from, m)
+	case *peer.Receipt:
+		n.path.outbox.Receipted(from, m)
+	case *peer.Room:
+		n.path.outbox.Room(from, m)
+	case *peer.Disowned:
+		n.path.inbox.Disowned(from, m)
+	case *peer.Recertified:
+		n.path.recertified(from, m)
+	case *peer.Resend:
+		n.path.outbox.Resend(from, m)
+	case *peer.Short:
+		n.path.closing.Short(from, m)
+	case *peer.AskClose:
+		n.path.closing.AskClose(from, m, false)
+	case *peer.Closed:
+		n.path.closing.Closed(from, m, false)
+	case *peer.BusyVote:
+		n.path.witness.Vote(from, m)
+	case *peer.Busy:
+		n.path.witness.Busy(from, m)
+
+	case *peer.Packet:
+		n.relay.Packet(from, m)
+	case *peer.Answer:
+		n.relay.Answer(from, m)
+	case *peer.Confirm:
+		n.leaders.Confirmed(from, m)
+		n.relay.Review(from)
+	case *peer.Ping:
+		n.leaders.Ping(from, m)
+	case *peer.Pong:
+		n.leaders.Pong(from, m)
+	case *peer.Barred:
+		n.leaders.Barred(from, m)
+
+	case *peer.Compare:
+		if !n.membership.Disown(from, m) {
+			n.repair.Compare(from, m)
+		}
+	case *peer.Contents:
+		n.membership.Shown(m.Mark)
+		n.repair.Contents(from, m)
+	case *peer.Marked:
+		n.membership.Marked(from, m)
+	case *peer.Padded:
+		n.membership.Padded(from, m)
+	case *peer.Bequest:
+		n.membership.Bequest(from, m)
+	case *peer.Renew:
+		n.membership.Renew(from, m)
+	case *peer.Fetch:
+		n.repair.Fetch(from, m)
+	case *peer.Fetched:
+		n.repair.Fetched(from, m)
+
+	case *peer.Hello:
+		n.trust.Hello(from, m)
+		n.membership.Hello(from, m)
+		n.directory.Hello(from, m)
+	case *peer.Moved:
+		n.directory.Moved(from, m)
+	case *peer.Ask:
+		n.trust.Ask(from, m)
+	case *peer.Tell:
+		n.trust.Tell(from, m)
+		n.membership.Tell(from, m)
+	case *peer.AskVouch:
+		n.trust.AskVouch(from, m)
+	case *peer.VouchVote:
+		n.trust.VouchVote(from, m)
+	case *peer.VouchPlan:
+		n.trust.VouchPlan(from, m)
+	case *peer.VouchShare:
+		n.trust.VouchShare(from, m)
+	case *peer.Vouched:
+		n.trust.Vouched(from, m)
+	case *peer.AskAnchor:
+		n.trust.AskAnchor(from, m)
+	case *peer.AnchorVote:
+		n.trust.AnchorVote(from, m)
+		n.rescue.AnchorVote(from, m)
+	case *peer.Stopping:
+		n.turns.Stopping(from, m, n.membership.Sure())
+	case *peer.Ordered:
+		n.rescue.Ordered(m)
+	case *peer.Petition:
+		n.rescue.Petition(from, m)
+	case *peer.AskEntries:
+		n.trust.AskEntries(from, m)
+	case *peer.AskListed:
+		n.trust.AskListed(from, m)
+	case *peer.Listed:
+		n.trust.Listed(from, m)
+	case *peer.AskHistory:
+		n.trust.AskHistory(from, m)
+	case *peer.History:
+		n.trust.History(m)
+	case *peer.Compact:
+		n.trust.Compact(m)
+	case *peer.Forked:
+		n.atlas.OfferFork(&m.Fork)
+	case *peer.Revised:
+		n.trust.Revised(m)
+
+	case *peer.Apply:
+		n.issuer.Apply(from, m)
+	case *peer.Dialled:
+		n.applicant.Dialled(from, m)
+	case *peer.Draw:
+		n.issuer.Draw(from, m)
+	case *peer.Drawn:
+		n.applicant.Drawn(from, m)
+	case *peer.Keep:
+		n.issuer.Keep(from, m)
+	case *peer.Kept:
+		n.issuer.Kept(from, m)
+	case *peer.AskTickets:
+		n.issuer.AskTickets(from, m)
+	case *peer.Tickets:
+		n.issuer.Tickets(from, m)
+
+	case *peer.Join:
+		n.membership.Join(from, m)
+	case *peer.Leave:
+		n.membership.Leave(m)
+	case *peer.Prepare:
+		n.membership.Prepare(from, m)
+	case *peer.Level:
+		n.membership.Level(from, m)
+	case *peer.SlowDisk:
+		n.membership.SlowDisk(from, m)
+	case *peer.Ready:
+		n.membership.Ready(from, m)
+	case *peer.RollCall:
+		n.membership.RollCall(from, m)
+	case *peer.Present:
+		n.membership.Present(from, m)
+	case *peer.Close:
+		n.membership.Close(from, m)
+	case *peer.Report:
+		n.membership.Report(from, m)
+	case *peer.Preview:
+		n.membership.Preview(from, m)
+	case *peer.Ballot:
+		n.membership.Ballot(from, m)
+	case *peer.LinkVote:
+		n.membership.LinkVote(from, m)
+	case *peer.Half:
+		n.membership.Half(from, m)
+	case *peer.Linked:
+		n.membership.Linked(from, m)
+
+	default:
+		n.stamps.Receive(from, m)
+	}
+}
+
+// arrive opens a packet that has reached this node's section.
+func (n *node) arrive(arrival *relay.Arrival) {
+	// Members and neighbours pass packets on unopened. If they paid for what is in them, anyone could have them paused.
+	// But the checks have a share of the time, or one member could take it all.
+	if cause := &n.env.Cause; cause.Host.Local() {
+		cause.Overdrawn = n.opened.Spent(n.env.Now, cause.Peer)
+		defer func(wasted time.Duration) {
+			if cause.Wasted > wasted {
+				n.opened.Charge(n.env.Now, cause.Peer, cause.Wasted-wasted)
+			}
+			cause.Wasted = wasted
+		}(cause.Wasted)
+	}
+	message, _ := peer.DecodeAs[peer.Message](arrival.Body)
+	switch m := message.(type) {
+	case *peer.Parcel:
+		n.path.inbox.Parcel(arrival, m)
+	case *peer.Inquiry:
+		n.path.inbox.Inquiry(m)
+	case *peer.Recertify:
+		n.path.recertify(arrival.To, m)
+	case *peer.AskClose:
+		n.path.closing.AskClose(trust.Nobody, m, true)
+	case *peer.Closed:
+		n.path.closing.Closed(trust.Nobody, m, true)
+	case *peer.Ask:
+		n.answerRouted(arrival, m)
+	case *peer.AskHistory:
+		n.trust.Recalled(arrival, m)
+	case *peer.AskSecond:
+		n.trust.AskSecond(arrival, m)
+	case *peer.Branch:
+		n.trust.Shown(arrival, m)
+	}
+}
+
+// serve hands a client's request to the part that it is for.
+func (n *node) serve(id call.ID, request call.Request) {
+	switch r := request.(type) {
+	case call.Receipt:
+		n.path.outbox.Receipt(id, r)
+	case call.Explain:
+		n.path.outbox.Explain(id, r)
+	case call.Send:
+		n.path.send(id, r)
+	case call.Read:
+		n.path.mailbox.Read(id, r)
+	case call.List:
+		n.path.mailbox.List(id, r)
+	case call.More:
+		n.path.mailbox.More(id)
+	case call.Acknowledge:
+		n.path.mailbox.Acknowledge(id, r)
+	case call.Marks:
+		n.path.polls.Marks(id, r)
+	case call.Hangup:
+		n.path.hangup(id)
+		n.trust.Hangup(id)
+	case call.Prove:
+		n.trust.Prove(id, r)
+	case call.Revive:
+		n.membership.Reoffer()
+		n.trust.Revive(id, r)
+	case call.Survey:
+		n.rescue.Survey(id, r)
+	case call.Rescue:
+		n.rescue.Order(id, r)
+	case call.Revise:
+		n.trust.Revise(id, r)
+	case call.Stamp:
+		n.stamps.Stamp(id, r)
+	case call.Seal:
+		n.stamps.Seal(id, r)
+	case call.StampLog:
+		n.stamps.Report(id)
+	case call.Inspect:
+		n.env.Reply(id, n.status(), true)
+	case call.History:
+		n.history(id, r.Key)
+	}
+}
+
+func (n *node) history(id call.ID, ref chain.Ref) {
+	if ref == (chain.Ref{}) {
+		ref = n.atlas.Own().Ref
+	}
+	if key, ok := n.atlas.Lookup(ref.ID); ok {
+		n.env.Reply(id, call.Steps{Key: *key.Key, Steps: n.atlas.History(ref)}, true)
+	} else {
+		n.env.Refuse(id, mail.ErrElsewhere)
+	}
+}
+
+func (n *node) status() call.Status {
+	own := n.atlas.Own()
+	status := call.Status{
+		Node:  chain.Node{Contact: n.env.Self, Address: n.atlas.Home()},
+		Stage: n.membership.Stage(), Lacks: n.membership.Lacks(), Renewal: n.rescue.Renewal(),
+		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Down(own.Roster),
+		Forks: n.atlas.LatestForks(), Bytes: n.ledger.Bytes(), Boxes: n.ledger.Boxes(), Leader: n.leaders.Leader().Key, Lag: n.env.Lag(), Counters: n.env.Counters,
+		Revision: *n.env.Net.Latest(), RivalRevisions: n.atlas.RivalRevisions(), Wire: wire.Version, Admission: n.applicant.Progress(),
+	}
+	status.Awaited, status.AwaitedAnchors = n.membership.Awaited(), n.issuer.Awaited()
+	if own.Census != nil {
+		status.Census, status.Moves = *own.Census, n.directory.Of(own.Members)
+		if self, _ := own.Find(n.env.Self.Key); !own.Roster.Has(self.Key) && len(status.Moves) < chain.MaxMoves {
+			status.Moves = append(status.Moves, n.directory.Of([]chain.Node{self})...)
+		}
+	}
+	for _, neighbour := range n.atlas.Neighbours() {
+		status.Neighbours = append(status.Neighbours, neighbour.Ref)
+	}
+	status.Room = n.path.closing.Room()
+	status.Held, status.OldestHeld = n.path.outbox.Held()
+	return status
+}

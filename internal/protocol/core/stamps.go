@@ -1,0 +1,26 @@
+package core
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/leader"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// sealWork is for searching the sealed logs for a stamp, and checking what is found.
+const sealWork = time.Millisecond
+
+// ownSection implements stamp.Section.
+type ownSection struct {
+	atlas   *atlas.Atlas
+	leaders *leader.Leaders
+}
+
+func (s ownSection) Leader() chain.Contact { return s.leaders.Leader() }
+
+func (s ownSection) Lists(node quorum.PublicKey) bool {
+	_, listed := s.atlas.Own().Find(node)
+	return listed
+}

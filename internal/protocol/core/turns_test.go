@@ -1,0 +1,79 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/restart"
+)
+
+// upgrade asks some nodes at once to stop, and starts each again so long after its turn. It returns the longest wait.
+func (w *network) upgrade(nodes []*node, down time.Duration) (longest time.Duration) {
+	began, stopped, back := w.now, map[*node]time.Time{}, map[*node]bool{}
+	for _, n := range nodes {
+		w.turn(n, core.Stop{})
+	}
+	for len(back) < len(nodes) {
+		w.run(100 * time.Millisecond)
+		for _, n := range nodes {
+			switch at, gone := stopped[n]; {
+			case back[n]:
+			case gone && w.now.Sub(at) >= down:
+				w.start(n)
+				back[n] = true
+			case !gone && (w.turn(n).MayStop || w.now.Sub(began) >= restart.LongestWait):
+				n.machine, stopped[n], longest = nil, w.now, w.now.Sub(began)
+			}
+		}
+	}
+	return longest
+}
+
+func TestPlannedRestarts(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name          string
+		seats, dead   int
+		down, longest time.Duration
+	}{
+		{"NobodyWaitsInAWholeSection", 25, 0, time.Minute, time.Second},
+		{"NobodyWaitsBesideAFewDead", 25, 4, 3 * time.Second, time.Second},
+		{"BesideADeadFifth", 25, 5, 3 * time.Second, restart.LongestWait},
+		{"RebootsBesideADeadFifth", 25, 5, time.Minute, restart.LongestWait},
+		{"BesideADeadQuarterOfTwenty", 20, 5, 3 * time.Second, restart.LongestWait},
+		{"BesideADeadThird", 25, 8, 3 * time.Second, restart.LongestWait},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 0, c.seats)
+			for _, n := range w.nodes[c.seats-c.dead:] {
+				n.machine = nil
+			}
+			waited := w.upgrade(w.nodes[:c.seats-c.dead], c.down)
+			if t.Log("the longest wait was", waited); waited >= c.longest {
+				t.Errorf("a node waited %v for its turn", waited)
+			}
+			w.run(30 * time.Second)
+			w.must("a letter after the upgrade", w.sendOnce(0))
+		})
+	}
+}
+
+// Seven of 22 die, and the sibling is down. At its floor of 20 the section can neither evict the last five nor merge.
+func TestMembersRestartOneAtATimeBesideTheDeadThatStayListed(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 22)
+	for _, n := range w.nodes[15:] {
+		n.machine = nil
+	}
+	if waited := w.upgrade(w.nodes[:15], 3*time.Second); waited >= restart.LongestWait {
+		t.Errorf("a node waited %v for its turn", waited)
+	}
+	w.run(30 * time.Second)
+	for _, n := range w.nodes[:15] {
+		if status := w.status(n); !status.Stage.Ready() || len(status.Key.Roster) != 20 {
+			t.Errorf("a node is %s, in a section of %d", status.Stage, len(status.Key.Roster))
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/round"
+	"github.com/lanternet/lanternet/mail"
+)
+
+const (
+	// MaxReclaims bounds the certificates that a node asks for in ReclaimFor, and the rounds that it runs for others.
+	MaxReclaims = 256
+	// ReclaimFor is how long a node waits for the answer to AskAgain.
+	ReclaimFor = 20 * time.Second
+	// StrainedListing is how long a list of another section's members is kept on full machines.
+	StrainedListing = 5 * time.Minute
+)
+
+// MaySignAgain reports whether the node has room to answer another Recertify.
+func (d *Member) MaySignAgain() bool { return !d.Env.Cause.Overdrawn && d.recertifying < MaxReclaims }
+
+// AskAgain asks one member of the section at one end of a stream to sign again.
+func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail.Position) {
+	self, signed := d.OwnContact()
+	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position}
+	members, listed := d.Trust.Members(end)
+	if len(members) > 0 {
+		d.Relay.SendTo(end, m, members[d.Env.Rand.IntN(len(members))].Contact)
+	} else {
+		d.Relay.Send(end, m, 0, func(*peer.Answer) {})
+	}
+	if d.Env.Now.Sub(listed) > StrainedListing {
+		d.Trust.Locate(end, func() {})
+	}
+}
+
+// SignAgain runs the round for a Recertify, and answers that if it is won.
+func (d *Member) SignAgain(m *peer.Recertify, request *round.Request) {
+	asker := d.VetContact(m.From, m.Signed)
+	d.recertifying++
+	request.Done = func(a *mail.Attestation, err error) {
+		if d.recertifying--; err == nil {
+			d.Env.Send(asker, &peer.Recertified{Attestation: *a})
+		}
+	}
+	d.Rounds.Ask(request)
+}

@@ -1,0 +1,51 @@
+package inbox
+
+import (
+	"github.com/lanternet/lanternet/internal/protocol/delivery"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/round"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// RepeatReceipt signs for an inbox's head again, for a source that has forgotten its last receipts.
+// Anyone may ask, as anyone could offer the inbox a certificate again.
+func (in *Inbox) RepeatReceipt(m *peer.Recertify) {
+	if in.Serves(m.Stream.Recipient) != nil {
+		return
+	}
+	in.Env.Cause.Wasted += delivery.ResendWork
+	inbox := in.Ledger.Get(mail.Inbox, m.Stream)
+	head := inbox.Vouched() // if hearsay follows, this much lets those who have witnessed the rest hand it back
+	if head.Number == 0 || inbox.Head.Number < m.Position.Number {
+		return
+	}
+	in.SignAgain(m, &round.Request{
+		Box: mail.Inbox, Stream: m.Stream, After: head.Number, Position: head, Evidence: in.liveEvidence(inbox), Everyone: true, Takeover: true,
+	})
+}
+
+// liveEvidence returns the certificate of what an inbox has witnessed, for members that are behind, if that still counts.
+func (in *Inbox) liveEvidence(inbox *stream.Entry) *mail.Attestation {
+	if a := inbox.Attestation; a != nil && a.Position == inbox.Witnessed() && in.Atlas.Attested(a) == nil {
+		return a
+	}
+	return nil
+}
+
+// receiptable returns the position whose receipt answers a certificate, with its evidence. A source that has forgotten may certify a rival
+// of what the inbox holds, or of what has been acknowledged and can no longer be compared. It gets the receipt for the head, which puts it right.
+// If the head is hearsay, the receipt for what has been acknowledged does that.
+func (in *Inbox) receiptable(certificate *mail.Attestation) (mail.Position, *mail.Attestation) {
+	if first, released := certificate.Position.Released(); released {
+		return mail.LostPosition(first), certificate
+	}
+	if _, givenUp := certificate.Position.Lost(); givenUp {
+		return certificate.Position, certificate
+	}
+	inbox := in.Ledger.Get(mail.Inbox, certificate.Stream)
+	if in.Ledger.Holds(inbox, certificate.Position) || inbox.Vouched() != inbox.Head && certificate.Position.Number > inbox.Released.Number {
+		return certificate.Position, certificate
+	}
+	return inbox.Vouched(), in.liveEvidence(inbox)
+}

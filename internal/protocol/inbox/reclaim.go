@@ -1,0 +1,89 @@
+package inbox
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/delivery"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Mail that a root lacks may come back to its section after its certificate has expired. Nobody can believe that certificate, and the
+// source has dropped the messages. But its outbox still has their hash, so it is asked to sign again, and the mail is then copied like any other.
+
+type reclaim struct {
+	stream   mail.Stream
+	position mail.Position
+}
+
+// reclaimed is what has come of one.
+type reclaimed struct {
+	asked time.Time
+	heard map[quorum.PublicKey]bool
+	// denials has, for each key of the source, what its members hold instead.
+	denials map[chain.Ref]*denials
+}
+
+// reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.
+func (in *Inbox) reclaim(stream mail.Stream, position mail.Position) {
+	name, source := reclaim{stream, position}, stream.Owner(mail.Outbox)
+	if _, asked := in.reclaims[name]; asked || len(in.reclaims) >= delivery.MaxReclaims {
+		return
+	}
+	if in.reclaims == nil {
+		in.reclaims = map[reclaim]*reclaimed{}
+	}
+	in.reclaims[name] = &reclaimed{asked: in.Env.Now}
+	in.AskAgain(source, stream, position)
+}
+
+// Recertified keeps a certificate that this node has asked for, where the next copy of that mail finds it.
+func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
+	a := &m.Attestation
+	if !in.awaitsCertificate(a) {
+		return
+	}
+	in.Trust.Admit(a.Key, in.Prover(a.Key, from), func() {
+		if err := in.Atlas.Storable(a); err != nil {
+			in.Env.Reject("certificate", err)
+			return
+		}
+		if a.Position.Closing() {
+			in.takeReleased(a)
+			return
+		}
+		in.Repair.Reclaimed(a)
+		if in.Repair.AwaitsReceipt(a.Stream) {
+			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)
+		}
+	})
+}
+
+// Receipted takes the receipt for mail that this node had set aside when it left the recipient's section.
+func (in *Inbox) Receipted(from quorum.PublicKey, receipt *mail.Attestation) {
+	if !in.Repair.AwaitsReceipt(receipt.Stream) {
+		return
+	}
+	in.Trust.Await(receipt.Key, in.Prover(receipt.Key, from), func() {
+		if in.Atlas.Attested(receipt) == nil {
+			in.Repair.Receipted(receipt)
+		}
+	})
+}
+
+// awaitsCertificate reports whether this node has asked for a certificate's position, or for a later one of its stream.
+func (in *Inbox) awaitsCertificate(a *mail.Attestation) bool {
+	for name := range in.reclaims {
+		if name.stream == a.Stream && name.position.Number >= a.Position.Number {
+			return true
+		}
+	}
+	return false
+}
+
+func (in *Inbox) shedReclaims() {
+	maps.DeleteFunc(in.reclaims, func(_ reclaim, r *reclaimed) bool { return in.Env.Now.Sub(r.asked) > delivery.ReclaimFor })
+}

@@ -1,0 +1,29 @@
+package inbox
+
+import (
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/quota"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// Inquiry tells a source how much room a recipient has.
+// It must show a message of the sender's, or anyone could find out whom a recipient knows and blocks.
+func (in *Inbox) Inquiry(m *peer.Inquiry) {
+	if in.Env.Cause.Overdrawn {
+		return
+	}
+	in.Env.Cause.Wasted += quota.Signature
+	if _, err := m.Header.Check(in.Env.Net, m.Stream); err == nil && in.Serves(m.Stream.Recipient) == nil {
+		in.Env.Send(in.VetContact(m.From, m.Signed), &peer.Room{Token: m.Token, Bytes: in.Space.Room(&m.Stream)})
+	}
+}
+
+// turnAway reports whether the disk has no room for a parcel, and then tells its source.
+func (in *Inbox) turnAway(a *arrival, number uint64) bool {
+	if !in.Space.TurnsAway() || number <= in.Ledger.Get(mail.Inbox, a.Stream).Head.Number {
+		return false
+	}
+	in.discard(a)
+	in.Env.Send(a.From, &peer.Room{Token: a.Token})
+	return true
+}

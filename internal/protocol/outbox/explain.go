@@ -1,0 +1,127 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Explain tells a sender where this node has one of its messages, and what that waits for. It changes nothing.
+func (o *Outbox) Explain(id call.ID, request call.Explain) {
+	if err := o.askedBySender(request.Stream, &request.Pass); err != nil {
+		o.Env.Refuse(id, err)
+		return
+	}
+	o.Env.Reply(id, o.explain(request.Stream, request.Number), true)
+}
+
+func explanation(step call.Step, format string, args ...any) call.Explanation {
+	return call.Explanation{Step: step, Text: fmt.Sprintf(format, args...)}
+}
+
+func (o *Outbox) explain(name mail.Stream, number uint64) call.Explanation {
+	entry := o.Ledger.Get(mail.Outbox, name)
+	e, waits := o.errands[entry.Slot()]
+	if number <= entry.Released.Number {
+		return explanation(call.Receipted, "it has its receipt")
+	}
+	if waits && number <= entry.Head.Number {
+		return o.explainErrand(e, number)
+	}
+	if waits {
+		if i := slices.IndexFunc(e.sends, func(s *send) bool { return s.last >= number }); i >= 0 {
+			return o.explainSend(e.sends[i])
+		}
+	}
+	return explanation(call.Absent, "this member has no such message on its way")
+}
+
+func (o *Outbox) age(since time.Time) time.Duration {
+	return o.Env.Now.Sub(since).Round(time.Millisecond)
+}
+
+// explainSend is for messages that are not yet in this node's outbox.
+func (o *Outbox) explainSend(s *send) (x call.Explanation) {
+	_, serving := o.Atlas.Serving()
+	switch section := o.destination(s.errand); {
+	case s.state == held && !o.credit.allows(section):
+		x = explanation(call.Blocked, "it waits here, since the leader's circuit breaker is open for section %v", section)
+	case s.state == held:
+		x = explanation(call.Queued, "it waits here, since the leader has %d of this member's calls waiting already", len(o.credit.open))
+	case s.state == forwarded && s.deferred:
+		x = explanation(call.Forwarded, "it went to the leader, %.8s, which has said that it must wait", s.leader)
+		x.Leader = s.leader
+	case s.state == forwarded:
+		x = explanation(call.Forwarded, "it went to the leader, %.8s, which has not answered yet", s.leader)
+		x.Leader = s.leader
+	case s.state == early:
+		x = explanation(call.Early, "it waits for an earlier message of its stream")
+	case s.state == inquiring:
+		x = explanation(call.Blocked, "it waits for section %v, which is short of room, to say whether it would take it", section)
+	case !serving:
+		x = explanation(call.Paused, "it is queued until the section's handover is over")
+	case o.blocked(s.errand, o.Leaders.Leads()):
+		x = explanation(call.Blocked, "it is queued behind the circuit breaker, since too much mail for section %v or those near it is overdue", section)
+	default:
+		x = explanation(call.Queued, "it is queued for the window, which has %d of %.0f in flight (streams in the queue: %d)",
+			o.window.inFlight, o.window.size, len(o.line.places))
+	}
+	x.Text += fmt.Sprintf("; it came %v ago", o.age(s.since))
+	return x
+}
+
+// explainErrand is for a message that is in the outbox.
+func (o *Outbox) explainErrand(e *errand, number uint64) (x call.Explanation) {
+	certified := e.certificate != nil && e.certificate.Position.Number >= number
+	greeter, greeted := e.greeter(number)
+	_, serving := o.Atlas.Serving()
+	switch section := o.destination(e); {
+	case e.state == watched && e.rounds == 0:
+		x = explanation(call.Held, "it is in the outbox and left to its coordinator, but this member offers it in its turn (offers: %s)", e.offers())
+		if !o.Leaders.Leads() {
+			x.Leader = o.Leaders.Leader().Key
+		}
+	case !certified && !serving:
+		x = explanation(call.Paused, "its round waits until the section's handover is over")
+	case !certified && o.Rounds.Stalled():
+		x = explanation(call.Certifying, "it awaits its round, and rounds are stalled: the section is overloaded, or has no quorum")
+	case !certified:
+		x = explanation(call.Certifying, "it awaits the round in which the section accepts it")
+	case e.state != carried:
+		x = explanation(call.Overdue, "it is accepted and overdue, and is offered to one member of section %v after another (offers: %s)", section, e.offers())
+	case greeted:
+		x = explanation(call.Greeted, "it is accepted, and node %.8s of section %v has been sent its certificate and owes the receipt", greeter, section)
+	default:
+		x = explanation(call.Relayed, "it is accepted, and relayed towards section %v, from which no node has greeted this one yet", section)
+	}
+	x.Text += fmt.Sprintf("; its stream has made no progress for %v", o.age(e.since))
+	return x
+}
+
+// greeter returns a node that has asked for the certificate of a message.
+func (e *errand) greeter(number uint64) (quorum.PublicKey, bool) {
+	for _, p := range slices.Backward(e.parcels) {
+		if p.number >= number && len(p.greetings) > 0 {
+			return p.greetings[0].from, true
+		}
+	}
+	return quorum.PublicKey{}, false
+}
+
+// offers says how often this node has offered an errand, as far as it remembers.
+func (e *errand) offers() string {
+	count := 0
+	for _, p := range e.parcels {
+		if p.offer {
+			count++
+		}
+	}
+	if count == maxOffers {
+		return fmt.Sprintf("%d or more", count)
+	}
+	return fmt.Sprint(count)
+}

@@ -1,0 +1,213 @@
+package poll
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/quota"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// maxQuestions bounds a batch, and batchWork its price. The largest question goes alone.
+	maxQuestions = 256
+	batchWork    = 512 * quota.Lookup
+	// Once the words of a batch name maxSpans pending outboxes, a further one is given only if it has at most fewSpans.
+	maxSpans, fewSpans = 1024, 4
+)
+
+func questionsOf(list *[]call.Marks) wire.Value {
+	return wire.Func(func(c *wire.Coder) { wire.List(c, list, maxQuestions) })
+}
+
+func wordsOf(list *[]call.Word) wire.Value {
+	return wire.Func(func(c *wire.Coder) { wire.List(c, list, maxQuestions) })
+}
+
+// marksWork is the price of a word. Acknowledgements that are news pay for themselves.
+func marksWork(q *call.Question) time.Duration {
+	work := quota.Lookup * time.Duration(1+len(q.Streams)+len(q.Acks))
+	if len(q.Acks) > 0 {
+		work += quota.Signature
+	}
+	return work
+}
+
+// checkQuestion returns nil if a question is for this section, and about its asker's own boxes.
+func (ps *Polls) checkQuestion(q *call.Question) error {
+	asker := mail.AddressOf(q.Asker)
+	if err := ps.Serves(asker); err != nil {
+		return err
+	}
+	foreign := slices.ContainsFunc(q.Streams, func(s mail.Stream) bool { return s.Owner(q.Box) != asker }) ||
+		slices.ContainsFunc(q.Acks, func(a mail.Ack) bool { return a.Stream.Recipient != asker })
+	switch {
+	case foreign:
+		return errNotOwner
+	case q.Box == mail.Outbox && (len(q.Streams) == 0 && q.Floor == 0 || len(q.Acks) > 0):
+		return fmt.Errorf("%w: want a stream or a floor, and no acknowledgement", wire.ErrMalformed)
+	case len(q.Reached) > 0 && len(q.Reached) != len(q.Streams):
+		return fmt.Errorf("%w: want a number for each stream", wire.ErrMalformed)
+	}
+	return nil
+}
+
+var errNotOwner = fmt.Errorf("%w: the question is not that of the boxes' owner", mail.ErrSignature)
+
+// AskMarks answers another member's batch. The askers' signatures go unchecked, since that member has the same boxes.
+func (ps *Polls) AskMarks(from quorum.PublicKey, m *peer.AskMarks) {
+	var questions []call.Marks
+	// A member that is so far behind catches up by passing over these. If its word is still needed, it has been asked again by now.
+	if ps.Env.Cause.Waited > ps.Env.Timeout() {
+		return
+	}
+	if !ps.Fellow(from) || wire.Decode(m.Questions, questionsOf(&questions)) != nil || len(questions) == 0 {
+		return
+	}
+	ps.pollers[from] = ps.Env.Now
+	work := time.Duration(0)
+	for i := range questions {
+		work += marksWork(&questions[i].Question)
+	}
+	if ps.Env.Cause.Wasted += quota.Signature + work; work <= batchWork || len(questions) == 1 {
+		ps.tellMarks(chain.Contact{Key: from}, m.Batch, questions)
+	}
+}
+
+// tellMarks gives this member's words to the one that gathers them, which may be itself.
+func (ps *Polls) tellMarks(to chain.Contact, batch uint64, questions []call.Marks) {
+	words, leaves := make([]call.Word, len(questions)), make([]quorum.Hash, len(questions))
+	spans, acks := 0, false
+	for i := range questions {
+		q := &questions[i]
+		if ps.checkQuestion(&q.Question) == nil {
+			words[i] = ps.word(&q.Question, min(max(maxSpans-spans, fewSpans), call.MaxMarks))
+		}
+		if q.Again && words[i].Serving == q.Key {
+			ps.mailbox.RepeatAcks(&q.Question, []chain.Node{{Contact: to}})
+		}
+		asked := q.Asked(ps.Env.Net)
+		if leaves[i] = words[i].Leaf(ps.Env.Net, asked); to.Key != ps.Env.Self.Key {
+			ps.overhear(asked)
+		}
+		spans, acks = spans+words[i].Spans(), acks || len(q.Acks) > 0
+	}
+	digest, _ := call.Batch(ps.Env.Net, leaves)
+	reply := &peer.TellMarks{Batch: batch, Words: wire.Encode(wordsOf(&words)), Signature: ps.Env.Sign(digest)}
+	switch {
+	case acks: // by way of the disk
+		ps.Env.Promise(to, reply)
+	case to.Key == ps.Env.Self.Key:
+		ps.TellMarks(to.Key, reply)
+	default:
+		ps.Env.Send(to, reply)
+	}
+}
+
+// servingUnder returns the key under which this member gives its word, if any.
+func (ps *Polls) servingUnder() chain.Ref {
+	if own, serving := ps.Atlas.Serving(); serving {
+		return own.Ref
+	}
+	return chain.Ref{}
+}
+
+// word works out what this member says to a question. That is nothing if it would have to name over so many pending outboxes.
+func (ps *Polls) word(q *call.Question, spans int) call.Word {
+	word := call.Word{Serving: ps.servingUnder()}
+	switch {
+	case word.Serving != q.Key || q.Key == (chain.Ref{}):
+		return word
+	case q.Box == mail.Inbox:
+		ps.markInboxes(q, &word)
+	case len(q.Streams) == 0:
+	case len(ps.Ledger.Pending(&q.Streams[0])) > spans:
+		return call.Word{}
+	default:
+		ps.markOutbox(q, &word)
+		if q.Claims {
+			word.Past.Own = !ps.grant(q)
+		}
+	}
+	if q.Floor > 0 {
+		word.Sent = ps.history(q, spans)
+	}
+	for i, reached := range q.Reached {
+		if ps.forgotten(q, i) {
+			word.Heads = append(word.Heads, reached)
+			if q.Box == mail.Inbox {
+				word.Acknowledged[i] = reached
+			}
+			continue
+		}
+		word.Heads = append(word.Heads, min(reached, call.Number(ps.Ledger.Get(q.Box, q.Streams[i]).Head.Number)))
+	}
+	if q.Again {
+		ps.Repair.Nudge()
+	}
+	return word
+}
+
+// history returns the asker's, or nil if that would name over so many recipients.
+func (ps *Polls) history(q *call.Question, limit int) *call.Sent {
+	top, awaited, ok := ps.Ledger.Sent(q.Asker, limit)
+	if !ok {
+		return nil
+	}
+	if top.Rank <= q.Floor {
+		top = mail.SignedRank{} // so that members agree while another client of the asker's is sending
+	}
+	return &call.Sent{Top: top, Awaited: awaited}
+}
+
+// forgotten reports whether the section may have forgotten a stream that an asker has had receipts for, or is
+// acknowledging. It had then come as far as the asker says, who must not take its absence for a rollback.
+func (ps *Polls) forgotten(q *call.Question, stream int) bool {
+	return (q.Box == mail.Outbox || len(q.Acks) > 0) && ps.Ledger.Forgotten(q.Box, q.Streams[stream])
+}
+
+func (ps *Polls) markOutbox(q *call.Question, answer *call.Word) {
+	asked, after := q.Streams[0], uint64(0)
+	if len(q.Reached) > 0 {
+		after = uint64(q.Reached[0])
+	}
+	past := ps.Ledger.Past(&asked)
+	answer.Past = call.Past{Top: past.Top, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > after}
+	for _, nonce := range ps.Ledger.Pending(&asked) {
+		e := ps.Ledger.Get(mail.Outbox, mail.Stream{Sender: asked.Sender, Recipient: asked.Recipient, Nonce: nonce})
+		if nonce != asked.Nonce || !answer.Past.Own && e.Deliverable() > after {
+			answer.Pending = append(answer.Pending, call.Span{Nonce: nonce, Released: e.Released.Number, Head: e.Deliverable()})
+		}
+	}
+	if past.Count > 0 {
+		ps.Env.Hurry() // the client waits until the others have these receipts too
+	}
+}
+
+func (ps *Polls) markInboxes(q *call.Question, answer *call.Word) {
+	if len(q.Acks) > 0 {
+		_ = ps.mailbox.TakeAcks(quota.Host{}, q.Acks) // the answer shows which were not taken, and its price covers them
+	}
+	asker, device := mail.AddressOf(q.Asker), q.Device
+	if len(q.Acks) == 0 && ps.Space.CheckDevice(asker, device) != nil {
+		device = mail.Device{} // members pass on no acknowledgement under an old list, and so might never agree on one
+	}
+	answer.AllDropped = call.Number(ps.Space.AllDropped(asker, device))
+	answer.Untouched, answer.Unread = call.Number(ps.Space.Untouched(asker)), ps.Space.HasUnread(asker)
+	for _, s := range q.Streams {
+		e := ps.Ledger.Get(mail.Inbox, s)
+		ack, number := e.Acknowledged(device)
+		answer.Others = append(answer.Others, call.Number(ps.Space.Others(e)))
+		answer.Acknowledged = append(answer.Acknowledged, call.Number(number))
+		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s, device)))
+		if ack != nil && len(q.Acks) == 0 {
+			ps.Env.Hurry() // the client waits until the others have heard of it too
+		}
+	}
+}

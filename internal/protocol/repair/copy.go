@@ -1,0 +1,429 @@
+package repair
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/allowance"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/merkle"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/table"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// A source has the timeout to answer, which is a beat while calm. The beat doubles with each silence,
+	// up to maxPatience, since the line may be slow.
+	beat        = time.Second
+	maxPatience = 8 * beat
+	// A copy looks at turnRecords differences in one turn, and then lets the node do other work for a moment.
+	turnRecords = 4096
+	moment      = time.Millisecond
+	// yieldFor is how long a copy in the background gives way to mail, so that even a large one ends.
+	yieldFor = time.Minute
+	// maxSkipped keeps a source from having an endless tree of junk stored.
+	maxSkipped = 4096
+)
+
+// Purpose says what a copy does with each record that differs.
+type Purpose uint8
+
+// The purposes. The first five check evidence, and the others need none.
+const (
+	// Mend joins to the ledger whatever it can, and skips the rest. No promise rests on it.
+	Mend Purpose = iota
+	// Precopy is Mend beyond the members' allowances and the throttle, for a tree that is bound for the closing state anyway.
+	Precopy
+	// CatchUp joins all of the tree to the ledger.
+	CatchUp
+	// Report stores the records that From does not cover, so that Union can use them.
+	Report
+	// Proposal stores the whole tree, so that this node could serve it.
+	Proposal
+	// Cover only finds out whether From covers the tree.
+	Cover
+	// Adopt makes the ledger start again from a root that a link names. What it has beyond that stays if it is still evidence.
+	Adopt
+	// Mirror makes the ledger, under a sibling's prefix, exactly what that sibling's link names.
+	Mirror
+	// Scan takes nothing, and only puts in doubt the outboxes that the tree has further on.
+	Scan
+	// AdoptTable takes only the table of keys from a root that a link names.
+	AdoptTable
+)
+
+// state says how far a copy has come. One that has not failed goes on until it is complete or is stopped.
+type state uint8
+
+const (
+	running state = iota
+	complete
+	failed
+)
+
+// Copy is the fetching of one tree.
+type Copy struct {
+	Purpose Purpose
+	Root    quorum.Hash
+	// From is a tree that this node holds whole. Only what differs from it is looked at.
+	// The purposes that change the ledger use its present state instead.
+	From  quorum.Hash
+	Scope address.Prefix
+	// Sources are asked in turn. A tree that needs evidence has just one, and fails if that one cannot deliver.
+	Sources []chain.Contact
+	// Stale says that the tree has grown from an earlier root, so the table may have to take its evidence's keys again, or the sources to certify its mail again.
+	Stale bool
+	// Thorough has a Report store all the records that differ, and a Cover note those that it does not cover, so that they can be weighed (scales.go).
+	Thorough bool
+	// Background says that no mail waits for the copy. While the node is strained, it rests after each answer.
+	Background bool
+
+	state       state
+	walk        *merkle.Walk
+	wants       []*want
+	given       map[stream.Slot]*peer.Piece // what came with the tree's description
+	unkept      []stream.Slot               // for a thorough Cover
+	unwitnessed []*stream.Record            // for the purpose Proposal
+	ending      []*stream.Record            // likewise
+	absent      []*want                     // for the purpose Adopt, until the horizon is known
+	atHorizon   bool                        // a Mirror has been through the boxes
+	disputes    disputes                    // for the purpose CatchUp
+	skipped     int
+	spurned     bool          // some of those were of unread mail that the ledger lacks, and may yet take
+	left        []stream.Slot // those of which it will never take more
+	sought      int           // how many of the others it has asked their sources about
+	compared    int
+	weight      int64
+	bytes       int64 // that the ledger held when it began, and that it has fetched since
+
+	session  uint64 // of the first Fetch, from which the others count up
+	fetches  uint64
+	owed     map[quorum.PublicKey]int // Fetches that each source has yet to answer
+	waiting  bool                     // for the answer to the last
+	asked    int                      // things that it asked for
+	turn     int                      // in Sources
+	refusals int                      // meagre answers in a row
+	rested   int                      // how many of those came before the last pause
+	patience time.Duration
+	rest     time.Duration // before the next Fetch
+	yielded  time.Duration // the sum of its rests
+	timer    env.Timer
+}
+
+// Running reports whether a copy, which may be nil, has yet to end.
+func (c *Copy) Running() bool { return c != nil && c.state == running }
+
+// Complete reports whether a copy, which may be nil, has ended well.
+func (c *Copy) Complete() bool { return c != nil && c.state == complete }
+
+// Failed reports whether a copy, which may be nil, has failed or has been stopped.
+func (c *Copy) Failed() bool { return c != nil && c.state == failed }
+
+// Whole reports whether a copy, which may be nil, has ended well and has skipped nothing.
+func (c *Copy) Whole() bool { return c.Complete() && c.skipped == 0 }
+
+// HasTheMail reports whether a copy, which may be nil, has ended well and has skipped no unread mail but that which it has Left.
+func (c *Copy) HasTheMail() bool { return c.Complete() && !c.spurned }
+
+// Left returns, in order, the inboxes with mail that their sources can never certify again.
+func (c *Copy) Left() []stream.Slot {
+	return slices.Compact(slices.SortedFunc(slices.Values(c.left), func(a, b stream.Slot) int { return bytes.Compare(a[:], b[:]) }))
+}
+
+// Weight is what a copy, which may be nil, has fetched so far, in the allowance's weight.
+func (c *Copy) Weight() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.weight
+}
+
+// Compared is the number of differences that a copy has looked at.
+func (c *Copy) Compared() int { return c.compared }
+
+func (c *Copy) mends() bool { return c.Purpose == Mend || c.Purpose == Precopy }
+func (c *Copy) trusted() bool {
+	return c.Purpose == Adopt || c.Purpose == Mirror || c.Purpose == AdoptTable
+}
+func (c *Copy) joins() bool { return c.mends() || c.Purpose == CatchUp }
+
+// skips counts a record that was refused, and reports whether the copy goes on without it.
+func (c *Copy) skips(w *want, reason error) bool {
+	if errors.Is(reason, errDisputed) {
+		if len(c.disputes) < maxSkipped {
+			c.disputes[w.slot] = w.to
+		}
+		return true
+	}
+	if c.Purpose == CatchUp {
+		return errors.Is(reason, errLapsed)
+	}
+	c.skipped++
+	return c.mends() && c.skipped <= maxSkipped
+}
+
+var errUndelivered = errors.New("the source does not deliver its tree")
+
+// Start begins a copy, which ends at once if nothing need be fetched.
+func (r *Repair) Start(c *Copy) *Copy {
+	var err error
+	if c.Stale {
+		c.From = r.atlas.Own().Root // the ledger covers it, and it is nearer to a tree from before
+	} else if c.trusted() || c.joins() || c.Purpose == Scan {
+		c.From, err = r.Commit(c.Scope)
+	}
+	if pieces := r.furnished.Pieces; len(pieces) > 0 && r.furnished.Root == c.Root {
+		c.given, r.furnished = map[stream.Slot]*peer.Piece{}, peer.Tree{}
+		for i := range pieces {
+			c.given[pieces[i].Slot] = &pieces[i]
+		}
+	}
+	within := merkle.Everything
+	switch c.Purpose {
+	case Mirror:
+		within = stream.Range(c.Scope)
+	case AdoptTable:
+		within = table.Range
+	case Adopt:
+		r.ledger.AwaitHorizon(r.atlas.Own().Birth)
+	default:
+	}
+	c.bytes = r.ledger.Bytes()
+	c.session, c.patience, c.owed, c.disputes = r.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}
+	c.walk, r.copies = r.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(r.copies, c)
+	c.walk.SkipAbsent = c.Stale
+	if err != nil {
+		r.fail(c, err)
+	}
+	r.advance(c)
+	return c
+}
+
+// Stop abandons a copy, which may be nil. What it has fetched stays until a sweep, and shortens the next.
+func (r *Repair) Stop(c *Copy) { r.end(c, failed) }
+
+func (r *Repair) end(c *Copy, state state) {
+	if c == nil || c.state != running {
+		return
+	}
+	r.env.Stop(&c.timer)
+	c.state, c.walk, c.wants, c.given, r.ended = state, nil, nil, nil, true
+	r.copies = slices.DeleteFunc(r.copies, func(other *Copy) bool { return other == c })
+}
+
+func (r *Repair) fail(c *Copy, err error) {
+	r.env.Log.Debug("a copy failed", "purpose", c.Purpose, "root", c.Root, "err", err)
+	r.end(c, failed)
+}
+
+// advance does all that a copy can do with what is on the disk, and asks for the rest.
+func (r *Repair) advance(c *Copy) {
+	if c.state != running {
+		return
+	}
+	if !c.trusted() && !r.based() {
+		r.Stop(c)
+		return
+	}
+	c.walk.Resume()
+	pending := c.wants
+	c.wants = nil
+	more, err := r.take(c, pending)
+	switch {
+	case err != nil:
+		r.fail(c, err)
+	case c.walk.Ended() && len(c.wants) == 0:
+		r.finish(c)
+	case c.waiting:
+	case more:
+		r.env.Set(&c.timer, moment, func() { r.advance(c) })
+	case c.rest > 0:
+		r.env.Set(&c.timer, c.rest, func() { r.advance(c) })
+		c.yielded, c.rest = c.yielded+c.rest, 0
+	default:
+		r.ask(c)
+	}
+}
+
+// finish is for a copy whose walk has ended, and that has no wants left.
+func (r *Repair) finish(c *Copy) {
+	switch done, err := r.finishHorizon(c); {
+	case err != nil:
+		r.fail(c, err)
+	case done:
+		r.conclude(c)
+	default:
+		r.advance(c)
+	}
+}
+
+// take settles some wants, and then further differences. It reports whether it stopped only because the turn was getting long.
+func (r *Repair) take(c *Copy, pending []*want) (more bool, err error) {
+	for seen := 0; ; seen += len(pending) {
+		vetted := 0
+		for i, w := range pending {
+			if i == vetted {
+				vetted += r.vetWants(c, pending[i:])
+			}
+			err := r.settle(c, w)
+			if err != nil && !c.skips(w, err) {
+				return false, err
+			}
+			if err == nil || !r.lacksMail(w) {
+				continue
+			}
+			if c.Stale && !errors.Is(err, errUnwelcome) {
+				r.seek(c, w)
+			} else {
+				c.spurned = true
+			}
+		}
+		if len(c.wants) >= peer.MaxWants || seen >= turnRecords {
+			return len(c.wants) < peer.MaxWants, nil
+		}
+		differences, err := c.walk.Some(vetBatch)
+		c.compared += len(differences)
+		if len(differences) == 0 || err != nil {
+			return false, err
+		}
+		if pending, err = r.parse(c, differences); err != nil {
+			return false, err
+		}
+	}
+}
+
+// ask sends the next Fetch.
+func (r *Repair) ask(c *Copy) {
+	r.env.Set(&c.timer, r.env.Timeout()+c.patience-beat, func() {
+		if c.waiting {
+			c.turn, c.patience = c.turn+1, min(2*c.patience, maxPatience)
+		}
+		c.waiting, c.rested = false, c.refusals
+		for _, w := range c.wants {
+			w.unanswered = nil // another copy may have brought it
+		}
+		r.advance(c)
+	})
+	fetch := &peer.Fetch{Session: c.session + c.fetches, Nodes: c.walk.Missing()}
+	for _, w := range c.wants {
+		if !w.awaitsKey() && len(fetch.Boxes) < peer.MaxWants {
+			request := r.request(w)
+			fetch.Boxes = append(fetch.Boxes, request)
+			if c.trusted() {
+				w.unanswered = &request
+			}
+		}
+	}
+	fetch.Keys = r.lackedKeys(c)
+	fetch.Keys = fetch.Keys[:min(len(fetch.Keys), table.MaxKeys)]
+	c.asked = len(fetch.Nodes) + len(fetch.Boxes) + len(fetch.Keys)
+	if c.asked > 0 && c.refusals-c.rested < len(c.Sources) {
+		for _, source := range c.recipients(fetch) {
+			c.owed[source.Key]++
+			r.env.Send(source, fetch)
+		}
+		c.fetches, c.waiting = c.fetches+1, true
+	}
+}
+
+func (c *Copy) source() chain.Contact { return c.Sources[c.turn%len(c.Sources)] }
+
+// Fetched takes a source's answer, however late, but only one for each Fetch.
+func (r *Repair) Fetched(from quorum.PublicKey, m *peer.Fetched) {
+	i := slices.IndexFunc(r.copies, func(c *Copy) bool { return m.Session-c.session < c.fetches })
+	if i < 0 {
+		return
+	}
+	c := r.copies[i]
+	if c.owed[from] == 0 {
+		return
+	}
+	c.owed[from]--
+	c.turnToWinner(from, m)
+	latest, got := m.Session == c.session+c.fetches-1, r.store(c, m)
+	// Nothing limits the state that a captured sibling names. It is the one that has asked to merge, so it is the one to wait.
+	if c.bytes += int64(got.bytes); c.Purpose == Mirror && r.space.Overrun(c.bytes) {
+		r.env.Log.Warn("the sibling section asks to merge, but has more mail than this node has room for; give the node more disk", "sibling", c.Scope)
+		r.fail(c, errUnwelcome)
+		return
+	}
+	if !latest && got == (haul{}) {
+		return // most likely it repeats an answer that came late
+	}
+	if latest {
+		c.patience = max(c.patience/2, beat)
+	}
+	if c.waiting && from == c.source().Key {
+		r.answered(c, got)
+	}
+	if c.Background && c.yielded < yieldFor && r.env.Loaded() {
+		c.rest = r.env.Jitter(2 * r.env.Timeout() * time.Duration(min(got.bytes, answerBytes)) / answerBytes)
+	}
+	r.advance(c)
+}
+
+// haul is what an answer brought that was wanted.
+type haul struct {
+	bytes int
+	whole int // things that are as complete as one answer can make them
+	keys  int // of those
+}
+
+func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
+	got = r.storeKeys(c, &m.Keys)
+	missing := map[quorum.Hash]int{}
+	for _, hash := range c.walk.Missing() {
+		missing[hash]++
+	}
+	for _, node := range m.Nodes {
+		if hash := node.Hash(); missing[hash] > 0 {
+			r.trees.Add(node)
+			got.bytes, got.whole = got.bytes+len(node), got.whole+missing[hash]
+			delete(missing, hash)
+		}
+	}
+	wants := map[stream.Slot]*want{}
+	for _, w := range c.wants {
+		if w.entry == nil {
+			wants[w.slot] = w
+		}
+	}
+	vetted := 0
+	for i := range m.Pieces {
+		if i == vetted {
+			vetted += r.vet(wants, m.Pieces[i:])
+		}
+		if w, ok := wants[m.Pieces[i].Slot]; ok {
+			delete(wants, w.slot)
+			some := r.receive(w, &m.Pieces[i])
+			got.bytes, got.whole = got.bytes+some.bytes, got.whole+some.whole
+			c.weight += max(allowance.Unit, allowance.Weigh(m.Pieces[i].Messages))
+		}
+	}
+	return got
+}
+
+// answered judges the source whose turn it is by its answer. One that sends little, and not all, loses
+// its turn. An only source may not do so twice running, since each answer has all the wants looked at again.
+func (r *Repair) answered(c *Copy, got haul) {
+	c.waiting = false
+	meagre := got.whole < c.asked && got.bytes < answerBytes/2
+	if meagre {
+		c.turn++
+	}
+	// A proof of keys has limits of its own, and nobody can make up keys to draw a copy out.
+	if !meagre || got.keys > 0 {
+		c.refusals, c.rested = 0, 0
+		return
+	}
+	c.refusals++
+	if !c.trusted() && c.refusals > 1 {
+		r.fail(c, errUndelivered)
+	}
+}

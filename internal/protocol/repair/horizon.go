@@ -1,0 +1,198 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/protocol/merkle"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// The horizon is the third kind of record. It never changes under a key, so every tree has that of the key's root.
+//
+// A box's end (Summary.Ends) has no evidence. No copy takes it from a fellow, and a closing state has it only if over
+// a third of the members report it, since one of those is honest. The next root is that state without its due boxes.
+
+var horizonRange = merkle.Range{First: stream.HorizonKey, Last: stream.HorizonKey}
+
+var errHorizon = errors.New("the tree has another horizon than the key's root")
+
+func (r *Repair) horizonIn(state quorum.Hash) (stream.Horizon, error) {
+	value, err := r.trees.Get(state, stream.HorizonKey)
+	h, _ := stream.ParseHorizon(value)
+	return h, err
+}
+
+// withHorizon returns a state with a horizon that is no earlier than the state's own.
+func (r *Repair) withHorizon(state quorum.Hash, h stream.Horizon) (quorum.Hash, error) {
+	if h == (stream.Horizon{}) {
+		return state, nil
+	}
+	own, err := r.horizonIn(state)
+	if err != nil {
+		return state, err
+	}
+	return r.trees.Update(state, []merkle.Record{{Key: stream.HorizonKey, Value: wire.Encode(new(own.Join(h)))}})
+}
+
+// Prune returns a closing state without the boxes that are due, and with its horizon and tallies moved past them.
+// The result follows from the state and the next key's birth alone.
+func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time) (quorum.Hash, error) {
+	before, err := r.horizonIn(state)
+	if err != nil {
+		return state, err
+	}
+	furthest := r.ledger.FurthestHorizon(birth)
+	if furthest.Since[mail.Outbox] == 0 || furthest.Pruned <= before.Pruned {
+		return state, nil // no stream is old enough, or the horizon could not show that more have gone
+	}
+	candidates, err := r.mayBeDue(state, scope)
+	if err != nil {
+		return state, err
+	}
+	var after stream.Horizon
+	var gone []merkle.Record
+	forgotten := map[address.Address]uint64{}
+	for _, candidate := range candidates {
+		box, _ := stream.ParseRecord(candidate.Key, candidate.Value)
+		if box.Ends != stream.Due || !box.Stream.Before(furthest.Since[box.Box]) {
+			continue
+		}
+		gone = append(gone, merkle.Record{Key: candidate.Key})
+		after.Since[box.Box] = max(after.Since[box.Box], box.Stream.Epoch()+1)
+		if box.Box == mail.Outbox {
+			after.Pruned = furthest.Pruned
+		} else {
+			forgotten[box.Stream.Recipient] += box.Head.Number
+		}
+	}
+	if state, err = r.withTallies(state, forgotten); err != nil {
+		return state, err
+	}
+	if state, err = r.trees.Update(state, gone); err != nil {
+		return state, err
+	}
+	return r.withHorizon(state, after)
+}
+
+// mayBeDue returns, in order, some records of a state that include all its due boxes.
+// Each of those is due in the ledger too, or differs from the ledger's, so the rest of the state is not read.
+func (r *Repair) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Record, error) {
+	own, err := r.ledger.Commit()
+	if err != nil {
+		return nil, err
+	}
+	var keys []merkle.Key
+	due, _ := r.ledger.DueBoxes()
+	for slot := range due {
+		keys = append(keys, stream.KeyOf(slot))
+	}
+	whole := r.trees.Compare(own, state, stream.Range(scope), func(d merkle.Difference) bool {
+		keys = append(keys, d.Key)
+		return true
+	})
+	if !whole {
+		return nil, merkle.ErrMissing
+	}
+	slices.SortFunc(keys, merkle.Key.Compare)
+	return r.trees.Find(state, slices.Compact(keys))
+}
+
+// inheritHorizon returns a state whose horizon covers that of a sibling's. A captured sibling may name any,
+// so it counts only as far as an honest one's could go.
+func (r *Repair) inheritHorizon(state, yielded quorum.Hash, birth time.Time) (quorum.Hash, error) {
+	theirs, err := r.horizonIn(yielded)
+	if err != nil {
+		return state, err
+	}
+	return r.withHorizon(state, theirs.Within(r.ledger.FurthestHorizon(birth)))
+}
+
+// checkHorizon judges a tree whose horizon differs from that of the tree from which a copy starts.
+func (c *Copy) checkHorizon(value []byte) error {
+	if _, ok := stream.ParseHorizon(value); !ok {
+		return merkle.ErrMalformed
+	}
+	if c.Purpose == Report || c.Purpose == Proposal || c.Purpose == Cover {
+		return errHorizon
+	}
+	return nil
+}
+
+// tryClosed is try for an outbox that the ledger has closed. Only an old or a hostile tree has one.
+func (c *Copy) tryClosed() error {
+	if c.joins() {
+		return nil
+	}
+	return errUnproved
+}
+
+// adoptAbsence is for a dated outbox that a new root lacks, and reports whether nothing is left to do with it.
+// Whether the outbox is closed or only new depends on the root's horizon, so it waits if that has yet to come.
+func (r *Repair) adoptAbsence(c *Copy, w *want, live *stream.Entry) bool {
+	h, err := r.horizonIn(c.Root)
+	switch {
+	case err != nil:
+		c.absent = append(c.absent, w)
+	case live.Stream.Before(h.Since[mail.Outbox]):
+		r.ledger.Forget(live)
+	default:
+		return false
+	}
+	return true
+}
+
+// finishHorizon does what is left once a copy has been through its boxes, and reports whether the copy is complete.
+func (r *Repair) finishHorizon(c *Copy) (done bool, err error) {
+	switch {
+	case c.Purpose == Mirror && !c.atHorizon:
+		c.walk, c.atHorizon = r.trees.Walk(c.From, c.Root, horizonRange, 0), true
+		return false, nil
+	case c.Purpose != Adopt:
+		return true, nil
+	}
+	h, err := r.horizonIn(c.Root)
+	if err != nil || len(c.absent) > 0 {
+		c.wants, c.absent = c.absent, nil
+		return false, err
+	}
+	r.ledger.SetHorizon(h)
+	return true, nil
+}
+
+// witnessedEnd returns the earliest end that over a third of some reports give a box, or zero.
+func (r *Repair) witnessedEnd(box *stream.Record, reports []quorum.Hash) mail.Epoch {
+	var ends []mail.Epoch
+	for _, witness := range r.recordsIn(reports, box.Slot()) {
+		if witness.Ends > 0 && witness.Head == box.Head {
+			ends = append(ends, witness.Ends)
+		}
+	}
+	witnesses := r.atlas.Own().Roster.Witnesses()
+	if len(ends) < witnesses {
+		return 0
+	}
+	slices.Sort(ends)
+	return ends[witnesses-1]
+}
+
+// reviewEnd notes a proposed box that ends sooner than this node's own.
+func (c *Copy) reviewEnd(w *want) {
+	own := w.from.EndsBy(w.to.Ends) && w.from.Head == w.to.Head
+	if w.to.Ends > 0 && !own {
+		c.ending = append(c.ending, w.to)
+	}
+}
+
+// endsWitnessed reports whether some reports vouch for all those.
+func (r *Repair) endsWitnessed(proposal *Copy, reports []quorum.Hash) bool {
+	return !slices.ContainsFunc(proposal.ending, func(box *stream.Record) bool {
+		end := r.witnessedEnd(box, reports)
+		return end == 0 || end > box.Ends
+	})
+}

@@ -1,0 +1,101 @@
+package round
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A megabyte for each member fills a home line for twenty seconds, and the node's votes wait behind it. Whoever then
+// takes its place must not fill its own line too. So only a first attempt sends a long run unasked. Otherwise a member gets
+// one piece each time that it says how far it has come, which also leaves out what others have brought it meanwhile.
+//
+// Nothing is withheld or divided under a throttle, which is given back only what has come in the proposal that a member votes on.
+
+const (
+	// firstPiece is the size of the first piece, and of the longest run that is sent unasked. Each piece that is taken within a timeout doubles it.
+	firstPiece = 32 << 10
+	// A piece is taken to be on its way for at most a timeout and longestWay, since any frame may be lost.
+	longestWay = 10 * time.Second
+)
+
+// lack names a box that a member is being sent in pieces.
+type lack struct {
+	member quorum.PublicKey
+	slot   stream.Slot
+}
+
+// piece is the latest of those.
+type piece struct {
+	round *round
+	last  uint64 // the number of its last message
+	size  int
+	sent  time.Time
+	until time.Time // answers to earlier proposals may come for so long
+}
+
+func (round *round) lack(seat, item int) lack {
+	return lack{round.section.Roster[seat], round.items[item].Slot()}
+}
+
+// withhold takes an item's messages out of it, if their size makes them a long run.
+func (r *Rounds) withhold(round *round, item *peer.Item, size int) {
+	if size > firstPiece && !r.book.Throttle.Imposed() {
+		item.Messages, round.divided = nil, true
+	}
+}
+
+// fillPiece is fill for a member that has said that it is behind.
+func (r *Rounds) fillPiece(round *round, seat int, item *peer.Item, o peer.Objection) int {
+	now, name := r.env.Now, round.lack(seat, o.Item)
+	old, begun := r.pieces[name]
+	// A frame takes no longer than the round has so far, unless the lines are getting slower.
+	way := r.env.Timeout() + min(2*now.Sub(round.since), longestWay)
+	next := piece{round: round, size: max(old.size/2, firstPiece), sent: now, until: now.Add(way)}
+	switch {
+	case o.Head < old.last: // the last did not help. If all of the run does not either, the objection must count
+		next.size, next.until = maxHeldBytes, now
+	case item.Box == mail.Inbox, item.Kept, r.book.Throttle.Imposed(): // a certificate is good only for a run that reaches it
+		next.size = maxHeldBytes
+	case begun && now.Sub(old.sent) < r.env.Timeout():
+		next.size = min(2*old.size, maxHeldBytes)
+	}
+	size := r.fill(item, r.ledger.Get(item.Box, item.Stream), o.Head, next.size)
+	if delete(r.pieces, name); size >= firstPiece {
+		next.last = item.Messages[len(item.Messages)-1].Number()
+		r.pieces[name], round.divided = next, true
+	}
+	return size
+}
+
+// current returns a member's objections, without those that it has made before a piece could reach it.
+func (r *Rounds) current(round *round, seat int, objections []peer.Objection) []peer.Objection {
+	return slices.DeleteFunc(slices.Clone(objections), func(o peer.Objection) bool {
+		name := round.lack(seat, o.Item)
+		if o.Ground != peer.Behind {
+			delete(r.pieces, name) // it may have been refused
+		}
+		p := r.pieces[name]
+		return o.Head < p.last && r.env.Now.Before(p.until)
+	})
+}
+
+// tookPiece reports whether a member that is behind has all that it was last sent, and so asks for the next.
+func (r *Rounds) tookPiece(round *round, seat int, o peer.Objection) bool {
+	p, ok := r.pieces[round.lack(seat, o.Item)]
+	return ok && o.Head >= p.last
+}
+
+func (r *Rounds) forgetPieces(which func(lack, piece) bool) { maps.DeleteFunc(r.pieces, which) }
+
+// dismiss tells the members without which a round was won that they get no more pieces. They fetch the rest of an inbox, for their readers.
+func (r *Rounds) dismiss(round *round) {
+	if round.divided && slices.ContainsFunc(round.items, func(item peer.Item) bool { return item.Box == mail.Inbox }) {
+		r.env.SendAll(round.members(round.asked&^round.tally.Seats()), round.again(0))
+	}
+}

@@ -1,0 +1,62 @@
+package space
+
+import (
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// rules is an index of the recipients' rules, which are kept as mail.
+type rules struct {
+	held           map[stream.Slot]rule
+	blocks, allows map[name]int // how many there are about each pair
+}
+
+type rule struct {
+	about name
+	block bool
+}
+
+func newRules() rules {
+	return rules{held: map[stream.Slot]rule{}, blocks: map[name]int{}, allows: map[name]int{}}
+}
+
+func isRule(e *stream.Entry) bool { return e.Box == mail.Inbox && e.Stream.IsRule() }
+
+// largestRule is what the longest rule's message counts as.
+var largestRule = int64(stream.Size(&mail.Message{Payload: mail.DeviceRule{}.Payload()}) + mail.MaxDeviceName)
+
+// RuleIn returns the message that a rule's inbox holds, or nil if it holds nothing that could be a rule.
+func RuleIn(ledger *stream.Ledger, e *stream.Entry) *mail.Message {
+	if e.Held() != 1 || e.Bytes > largestRule {
+		return nil
+	}
+	if run := ledger.First(e, 0, 1, 1); len(run) > 0 {
+		return &run[0]
+	}
+	return nil
+}
+
+func (a *Accounts) noteRule(e *stream.Entry) {
+	slot := e.Slot()
+	if old, ok := a.rules.held[slot]; ok {
+		a.rules.count(old, -1)
+		delete(a.rules.held, slot)
+	}
+	m := RuleIn(a.ledger, e)
+	if a.noteDeviceRule(e, m); m == nil {
+		return
+	}
+	if said, ok := mail.ParseRule(m.Payload); ok {
+		now := rule{nameOf(a, pair{said.Sender, e.Stream.Recipient}), said.Block}
+		a.rules.held[slot] = now
+		a.rules.count(now, 1)
+	}
+}
+
+func (r *rules) count(one rule, more int) {
+	if one.block {
+		add(r.blocks, one.about, more)
+	} else {
+		add(r.allows, one.about, more)
+	}
+}

@@ -1,0 +1,146 @@
+package stamp
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// unsealedFor is for how long a stamp stays in the index. By then a revision has sealed it.
+const unsealedFor = chain.RevisionLifetime + chain.RevisionNotice
+
+// recovery refills the log of an anchor that has started again, since its disk may be old or empty.
+// Without that, anchors that lost their disks one after another would lose every stamp that is not yet sealed.
+type recovery struct {
+	env *env.Env
+	own ownLog
+}
+
+// progress is how far the anchor has read another's log. It is stored, so that a second restart skips nothing.
+type progress struct {
+	after   peer.LoggedID
+	reading bool
+	taken   int64 // in all recoveries, which bounds what a hostile anchor can add
+}
+
+func (p *progress) Code(c *wire.Coder) {
+	p.after.Code(c)
+	c.Bool(&p.reading)
+	wire.Small(c, &p.taken, chain.MaxLogSize)
+}
+
+func indexKey(l peer.LoggedID) []byte {
+	return recordKey(indexRecord, ordered(max(l.Time.UnixMilli(), 0)), l.ID[:])
+}
+
+// add appends a stamp to the log, unless the index shows it to be there. It reports whether it did.
+func (l ownLog) add(stamp peer.LoggedID) bool {
+	store := l.env.Store
+	if _, found := store.Get(indexKey(stamp)); found {
+		return false
+	}
+	store.Put(indexKey(stamp), []byte{1})
+	l.append(stamp.ID, stamp.Time)
+	if l.size()%(peer.LogFanout/2) == 0 {
+		for _, old := range l.indexed(peer.LoggedID{}) {
+			if l.env.Now.Sub(old.Time) > unsealedFor {
+				store.Delete(indexKey(old))
+			}
+		}
+	}
+	return true
+}
+
+// indexed returns a page of the index.
+func (l ownLog) indexed(after peer.LoggedID) (stamps []peer.LoggedID) {
+	prefix := recordKey(indexRecord)
+	l.env.Store.Scan(append(indexKey(after), 0), kv.Beyond(prefix), func(key, _ []byte) bool {
+		key = key[len(prefix):]
+		at := time.UnixMilli(int64(binary.BigEndian.Uint64(key))).UTC()
+		stamps = append(stamps, peer.LoggedID{Time: at, ID: quorum.Hash(key[8:])})
+		return len(stamps) < peer.LogFanout
+	})
+	return stamps
+}
+
+func (r recovery) others() []chain.Anchor {
+	self := func(a chain.Anchor) bool { return a.Key == r.env.Self.Key }
+	return slices.DeleteFunc(slices.Clone(r.env.Net.Latest().Anchors), self)
+}
+
+func (r recovery) load(source chain.Anchor) (p progress) {
+	kv.Load(r.env.Store, recordKey(progressRecord, source.Signer[:]), &p)
+	return p
+}
+
+func (r recovery) save(source chain.Anchor, p progress) {
+	r.env.Store.Put(recordKey(progressRecord, source.Signer[:]), wire.Encode(&p))
+}
+
+// begin notes that each other anchor is to be read from just before the last stamp that this one has.
+func (r recovery) begin() {
+	var since time.Time
+	if size := r.own.size(); size > 0 {
+		since = timer.Earlier(r.own.entry(0, size).Latest, r.env.Now).Add(-2 * timely(r.env.Net))
+	}
+	for _, source := range r.others() {
+		if p := r.load(source); !p.reading {
+			r.save(source, progress{peer.LoggedID{Time: since}, true, p.taken})
+		}
+	}
+}
+
+// ask asks each anchor that has yet to be read to its end, and reports whether there was one.
+func (r recovery) ask() (reading bool) {
+	for _, source := range r.others() {
+		if p := r.load(source); p.reading {
+			r.env.Send(source.Contact, &peer.AskLogged{After: p.after})
+			reading = true
+		}
+	}
+	return reading
+}
+
+func (r recovery) serve(to chain.Anchor, m *peer.AskLogged) {
+	r.env.Send(to.Contact, &peer.Logged{After: m.After, Stamps: r.own.indexed(m.After)})
+}
+
+func (r recovery) take(source chain.Anchor, m *peer.Logged) {
+	p := r.load(source)
+	if !p.reading || m.After.ID != p.after.ID || !m.After.Time.Equal(p.after.Time) {
+		return
+	}
+	most := mostFromOne(r.env.Net, r.env.Now)
+	for _, stamp := range m.Stamps {
+		p.after = stamp
+		if p.taken < most && r.own.add(stamp) {
+			p.taken++
+			r.env.Cause.Useful = true
+		}
+	}
+	p.reading = len(m.Stamps) == peer.LogFanout && p.taken < most
+	r.save(source, p)
+	if p.reading {
+		r.env.Send(source.Contact, &peer.AskLogged{After: p.after})
+	}
+}
+
+// mostFromOne is all that honest anchors can have logged by now.
+func mostFromOne(n *chain.Network, now time.Time) int64 {
+	const bursts = 1 << 18
+	return bursts + int64(now.Sub(n.Founded)/logPace)
+}
+
+// Plausible reports whether an honest log can have grown to a head by now, whatever the other anchors have sent it.
+// All anchors copy what is sealed, so one could fill their disks with a larger log.
+func Plausible(n *chain.Network, under *chain.Terms, head chain.LogHead, now time.Time) bool {
+	return head.Size <= 2*int64(len(under.Anchors))*mostFromOne(n, now)
+}
