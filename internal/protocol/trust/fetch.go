@@ -119,6 +119,16 @@ func (t *Trust) Poll(place address.Address, then func()) {
 	})
 }
 
+// fetchCensus asks for the census of a followed section. An answer without it does not end the fetch.
+func (t *Trust) fetchCensus(place address.Address, hint quorum.PublicKey) {
+	t.need(want{place: place, scope: t.atlas.Head(place).Prefix, hint: hint}, func(f *fetch) {
+		head := t.atlas.Head(place)
+		if f.attempt < pollAttempts && t.follows(head.Prefix) && t.atlas.CensusOf(head.Key) == nil {
+			t.fetchCensus(place, Nobody)
+		}
+	})
+}
+
 // need joins the fetch beyond the head that holds a place, or starts it.
 func (t *Trust) need(w want, again func(*fetch)) {
 	if t.awaitsTable(w.place) {
@@ -423,6 +433,10 @@ func (t *Trust) Tell(from quorum.PublicKey, m *peer.Tell) {
 			t.env.Send(chain.Contact{Key: from}, ask)
 		}
 		return
+	}
+	// A member that lacks the census too may have answered first. A census is checked by its hash, so a late one counts.
+	if m.Census != nil && t.atlas.Own().Census == nil && t.atlas.OfferCensus(m.Census) {
+		t.moves.Take(m.Moves)
 	}
 }
 

@@ -115,7 +115,10 @@ func (t *Trust) follow() {
 	for _, key := range t.atlas.Followed() {
 		seen[key.Prefix] = true
 		known := t.seen == nil || t.seen[key.Prefix]
-		if place, ok := t.place(key); ok && (!known || t.atlas.CensusOf(key.Key) == nil) {
+		switch place, ok := t.place(key); {
+		case ok && t.atlas.CensusOf(key.Key) == nil:
+			t.fetchCensus(place, Nobody)
+		case ok && !known:
 			t.Poll(place, nil)
 		}
 	}
@@ -252,7 +255,7 @@ func (t *Trust) askForCensus(member quorum.PublicKey, ref chain.Ref) {
 		return
 	}
 	if f := t.fetches[key.Prefix]; f == nil {
-		t.need(want{place: ref.Prefix.First(), scope: key.Prefix, hint: member}, func(*fetch) {})
+		t.fetchCensus(ref.Prefix.First(), member)
 	} else if !slices.Contains(f.prompted, member) {
 		f.prompted = append(f.prompted, member)
 		t.env.Send(chain.Contact{Key: member}, t.question(f, ref.Prefix.First(), key.Prefix))
