@@ -34,13 +34,14 @@ func TestATurnCostsOneOfferForEachDarkSectionAndAboutOneWidestPacket(t *testing.
 	t.Parallel()
 	w := newRealNetwork(t, 3, 1).warm()
 	source, dark := w.nodes[:realSeats], w.nodes[5*realSeats:]
-	left := w.orphan(4, 5, 6, 7)
+	const messages = 4 // for each dark section
+	left := w.orphan(messages, 5, 6, 7)
 	offers, widths := map[uint64]bool{}, map[uint64]int{}
-	dials := map[[2]quorum.PublicKey]bool{} // offers straight into the dark cost only those
+	dials := map[[2]quorum.PublicKey]int{} // with the offers that each would carry straight into the dark
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		if packet, ok := m.(*peer.Packet); ok && slices.Contains(source, from) {
 			if isOffer(m) && among(dark, to) {
-				dials[[2]quorum.PublicKey{from.Key, to}] = true
+				dials[[2]quorum.PublicKey{from.Key, to}]++
 			} else if isOffer(m) {
 				offers[packet.Salt] = true
 			} else if packet.Attempt > 0 {
@@ -56,6 +57,11 @@ func TestATurnCostsOneOfferForEachDarkSectionAndAboutOneWidestPacket(t *testing.
 	}
 	if len(dials) > 3*(realSeats-1) {
 		t.Errorf("the members dialled the dark sections %d times", len(dials))
+	}
+	for _, carried := range dials {
+		if carried > messages {
+			t.Fatalf("a member made %d offers of %d messages to one in the dark", carried, messages)
+		}
 	}
 	if turns := realSeats - 1; len(offers) > 3*turns || copies > 11*11*turns {
 		t.Errorf("%d turns cost %d offers, and %d copies of wide packets at a hop", turns, len(offers), copies)

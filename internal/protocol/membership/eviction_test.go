@@ -15,3 +15,12 @@ func TestNoEvictionWaitsWhileARestartWould(t *testing.T) {
 		}
 	}
 }
+
+// The simulator takes its patience from EvictionWindow, and so would not notice if that grew.
+func TestNoEvictionWaitsOverEightMinutes(t *testing.T) {
+	for seats := 1; seats <= 30; seats++ {
+		if wait := EvictionWindow(make(quorum.Roster, seats), 0, 30*time.Second); wait > 8*time.Minute {
+			t.Errorf("a section of %d waits %v", seats, wait)
+		}
+	}
+}
