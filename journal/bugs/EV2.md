@@ -2,11 +2,12 @@
 
 State: open.
 
-**Found by.** `backups` at a8e0d25a, and `roaming` at 42650112 and e37dad4e. The machine was overloaded each time.
+**Found by.** `backups` at a8e0d25a, and `roaming` at 42650112, e37dad4e and 3acdde80. The machine was overloaded each time.
 
-**How it showed.** While 32 nodes joined and the section split, the gateway had no receipt for 47 s, and other senders waited up to 13 s. In `roaming` its first posts took 9.1 and 7.5 s, before any address had changed.
+**How it showed.** While 32 nodes joined and the section split, the gateway had no receipt for 47 s, and other senders waited up to 13 s. In `roaming` its first posts took 9.1, 7.5 and 5.8 s, before any address had changed.
 
-**Cause.** Not found. A post waits for two writes to the log of keys before its own receipt, so it meets each delay three times.
+**Cause.** Not found. A post waits for a write to the log of keys before its own receipt, so it meets each delay twice; before 8aa4e572 it was three times.
+A new gateway also needs about 1.5 s of CPU to make its log, which may explain the first posts.
 
 **Fix.** None has been tried.
 
