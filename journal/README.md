@@ -91,6 +91,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The client](client.md)
 - [The client's policy as a state machine](client-state-machine.md)
 - [A second client, from the documents alone](second-client.md)
+- [Shortening the specifications](specifications.md), and [the peer protocol before that](peer-protocol-in-detail.md)
 - [The gateway, receipt files and honest health](gateway.md)
 - [The gateway's log of keys](gateway-keys.md)
 - [A gateway for services](gateway-services.md)

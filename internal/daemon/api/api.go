@@ -1,9 +1,3 @@
-// Package api carries the calls of package call over HTTP, as the Connect
-// service in proto/. Handler is the node's end, and package remote the client's.
-//
-// Every method is unary or streams from the server, so browsers and curl can
-// use them all. A client that makes many calls upgrades its connection instead,
-// and sends them as the frames of package mux, which take far fewer packets.
 package api
 
 import (

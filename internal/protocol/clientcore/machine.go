@@ -1,35 +1,3 @@
-// Package clientcore is a client's policy as a state machine: whom to ask, how
-// long to wait, what to believe and what to do next. Package client drives it
-// with sockets, a file and the clock, and the simulator drives the same code.
-//
-// A driver hands a Machine its inputs with Step, and ends each turn with Flush,
-// which returns the Effects to carry out. The machine does no I/O, reads no
-// clock and starts no goroutine, and the same inputs give the same effects.
-//
-// One machine knows one section: its key, its members and how well they serve.
-// Any number of identities in that section can share it, and one that is idle
-// is a struct of a few words, with no timer.
-//
-// The parts are these. Each uses only those before it, except that a fetched
-// census is handed to the section.
-//
-//   - work.go keeps the calls, checks and waits that are under way.
-//   - trust.go holds the verifier, and fetches the proof that it lacks.
-//   - section.go, refresh.go and member.go find the members, and rank them.
-//   - busy.go and silence.go tell when the section is to be left alone.
-//   - stream.go holds signed messages until a verified receipt covers them, and rank.go orders one stream after another.
-//   - resume.go goes on in a stream that an earlier client has given up.
-//   - hold.go keeps messages back until their application lets them go.
-//   - recount.go settles a stream in which another copy of its sender has gone on.
-//   - rollback.go tells when the section has lost what it had, and goes on.
-//   - canvass.go asks a quorum how far some streams have come.
-//   - inbox.go and the read files verify, order and acknowledge mail.
-//   - The send_ files decide which member gets which message, and when. Nothing
-//     else knows more of them than the methods of the type sender.
-//
-// Whatever the sending policy and the nodes do, three things hold. A message is
-// on disk before any node sees it. A result reports only what was verified under
-// a key that counts. An identity is given each letter once, in its sender's order.
 package clientcore
 
 import (
