@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, why one was chosen,
-what failed, and the wrong guesses. Figures are measured unless they are marked as quoted or calculated. [The glossary](../docs/glossary.md) defines the terms that are still in use.
+what failed, and the wrong guesses. Figures are measured unless they are marked as quoted or calculated. [The glossary](../docs/glossary.md) defines the terms of the design, and [words.md](words.md) the older ones.
 These notes are history, so a file, flag or test that one names may have gone since. [docs/](../docs) says what is true now.
 
 ## The aim
@@ -12,6 +12,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 
 ## Trust
 
+- [The security analysis](security-analysis.md)
 - [Certificates, not threshold keys](certificates.md)
 - [Joint certificates](joint-certificates.md)
 - [A stranger's certificate](strangers-certificates.md)
@@ -100,6 +101,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Envelopes, whole files and answers](files.md)
 - [Clients on slow lines, and behind firewalls](slow-lines.md)
 - [The map](map.md)
+- [Rare cases for operators](operating-notes.md)
+- [Older words](words.md)
 
 ## Finding out whether it works
 

@@ -68,7 +68,7 @@ A busy section's throughput was not measured again, and no stuffer has been run 
 - **A congested section can still be closed.** Its [intake](overload.md#goodput-keeping-the-work-together) counts everyone's waiting streams, and 16 are enough.
   With links that jitter by 300 ms, one stuffer kept clients out for 63 s, which was all of its attack; under a silent member they waited 1 s.
   Every cure that we thought of lets each member take a little regardless, and so scatters the work of an honest overload, which is what the intake is there to stop. [That went with the intake.](floods.md#measured)
-- The others are in [security.md](../docs/security.md#filling-a-sections-outboxes).
+- The others are in [security.md](security-analysis.md#filling-a-sections-outboxes).
 
 ## A forked outbox
 

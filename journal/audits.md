@@ -324,7 +324,7 @@ could be put back, it was run again. Changes that only made a test stricter are 
 | The operator comes only after faults for a lifetime less the renewal interval (2e1fceb). Outages under 10 s apart count as one (7483939). | The first makes up most of the strictness that was lost above. The second loosens it after seed 4066 failed, which is fair: 1.1 s is no time in which to renew a key. The assumption now says so. A harmless fault still counts toward the time. |
 | A node that lost its disk and still holds a seat counts as faulty when further faults are drawn. | Yes. It only draws fewer, and excuses nothing. |
 | P5 is checked at every turn, except in exchanges that an attacker has touched, and for copies that cross (f1620a8). | Yes. It adds to the old check, which keeps its excuses and has no new ones. |
-| `TestLinksRideAlongOnce` has its sender find its section first, after failing for half of all seeds (43aed72). | **Not as strict.** The repeat was real, and is [left out of P5](../docs/security.md#what-p5-leaves-out). The old scenario is **restored** beside it, with only the first message excused. |
+| `TestLinksRideAlongOnce` has its sender find its section first, after failing for half of all seeds (43aed72). | **Not as strict.** The repeat was real, and is [left out of P5](security-analysis.md#what-p5-leaves-out). The old scenario is **restored** beside it, with only the first message excused. |
 | `stand-in.json` went from 780 s to 330. Its load ramps up, its burst is half as long, and its partition cuts off a sixteenth for 20 s, not an eighth for 30. | **No**, though its waves are sharper and it loses whole machines. It no longer tests a cold start at full load, or a partition as long as the silence that evicts. The old one is **kept** as `stand-in-long.json`, and has never been run. |
 | `in-flight.json` aims its joins. | Yes. There are as many, and the split no longer depends on luck. |
 | `overload.json` offers 750 a second and not 300, and accepted messages must meet the deadline. | Stricter. |
@@ -457,4 +457,4 @@ Those of joins, the storm, odd keys, the table of keys and clients' floods were 
 | Change | Is it sound? |
 |---|---|
 | `quorum.AllSigned` gives a run of signatures by one key a single term (1f2f9f6, 022ef34). | **Yes.** Each signature keeps its own fresh weight of 128 bits, so merging only regroups the sum. Keys are merged and cached by their bytes, which are also what is hashed, and the cofactor is cleared last. `TestAllSignedAgreesWithAnotherLibraryInAnyCompany` holds it against ZIP-215's equation in another library, with keys and nonces of small and mixed order, all 14 spellings of the small points, errors that cancel, and an unreduced s. In 50,000 batches of 2 to about 1,000, every good one was taken. Once tampered with, 43,187 were bad and all were refused, and 6,813 were still good and all were taken. Single checks agreed every time. The test caught each of six bugs planted by hand, equal weights among them. |
-| Attestations are under the plain sum of keys, and the scheme's author changed the checker to match (6594acd). | **The checker follows [protocol.md](../docs/protocol.md)**: the plain sum for attestations, MuSig2's for links and evidence. Its tests fail if any of the three uses the other sum. They would have passed a checker that took the plain sum for links *as well*, so two faults are now planted for that. The scheme itself, for which [no proof is known](../docs/security.md#joint-signatures), was not reviewed here. |
+| Attestations are under the plain sum of keys, and the scheme's author changed the checker to match (6594acd). | **The checker follows [protocol.md](../docs/protocol.md)**: the plain sum for attestations, MuSig2's for links and evidence. Its tests fail if any of the three uses the other sum. They would have passed a checker that took the plain sum for links *as well*, so two faults are now planted for that. The scheme itself, for which [no proof is known](security-analysis.md#joint-signatures), was not reviewed here. |

@@ -13,7 +13,7 @@ This was the changelog at that release.
 - A member goes back to its seat also if its `store/` is from another address, or if it has only its key and the section's key has expired.
 - After an outage that outlasts a key, a section with a minority of old disks can be revived, and its streams go on: it asks the far section for the receipts that it has forgotten, also those of mail that has been read.
 - On slow uplinks a burst of large mail causes a third of the traffic that it did. It [can still make other mail late](bugs/CN1.md).
-- **A full disk** [pushes back](../docs/operating.md#a-full-disk), and no longer ends a node. Each node holds 48 MiB in reserve.
+- **A full disk** [pushes back](operating-notes.md#resources), and no longer ends a node. Each node holds 48 MiB in reserve.
 - **Accepted mail arrives** through forks, restarts and handovers. "Accepted" now comes with the receipt, or after a second round, which takes over a second.
 - **One sender's mail is read in order** across restarts with kept, restored or no state. Each start of a client opens new streams, and those wait until its earlier mail to that recipient is delivered.
 - Mail whose acknowledgement was flushed does not come again. `Flush` waits for a quorum. The Go client's `Ack` takes an earlier Client's letter without reading it again, and fails for another identity's.
@@ -80,10 +80,10 @@ This was the changelog at that release.
 - Package `client` exposes no internal type, and imports nothing of the server. `client.Node` and `client.Status` are gone: use `lanternet status --json`, or the API.
 - The network file and receipt files have version 2, and a checkpoint names its revision. An anchor signs with `anchor.key`, which `network contact --anchor` makes. Delete a local network that an older build made.
 - The Go client makes all its calls to a node on [one multiplexed connection](../docs/api.md#one-connection-for-all-calls), in under half the packets. `Config.Transport` is a `*client.Transport`, and a proxy before a node must pass HTTP upgrades on.
-- A section [agrees on its state](../docs/security.md#handovers-and-merges) at each handover, so one member can no longer stop it there, and a section that dies in a merge no longer stops its sibling.
+- A section [agrees on its state](security-analysis.md#handovers-and-merges) at each handover, so one member can no longer stop it there, and a section that dies in a merge no longer stops its sibling.
 - A drain [is complete only on the word of a quorum](../docs/api.md#5-reading), and so can no longer miss mail that has a receipt. Otherwise it ends as incomplete after 30 s, and `recv --drain` exits with 6. `caughtUp` comes with `serving`.
 - A node that is told to leave waits until its section lets it go, and no longer exits after two minutes. Rosters never fall under 20.
-- A section [agrees on the keys that it trusts](../docs/security.md#the-table-of-keys), and renews them in the background. Its newcomers and stale members walk no distant chain.
+- A section [agrees on the keys that it trusts](security-analysis.md#the-table-of-keys), and renews them in the background. Its newcomers and stale members walk no distant chain.
 - First contact costs the same at any age. New clients and nodes start at the anchors' checkpoint, and clients take distant keys from their own section's table.
   [Both are trusted for more](../docs/security.md#what-the-anchors-are-trusted-for) than before. `Prove` has a `start` field, and a Proof has bases.
 - A node whose section has no quorum is not ready: `/readyz` answers 503, and `status` and `doctor` exit with 7.

@@ -38,7 +38,7 @@ One operation, the copy of a tree, serves the snapshot, the reports, the proposa
 | What of mail beyond the root? | Roll all of it back | Simple | It is stored again at once, and a member that was late loses what the others have since accepted |
 | | **Keep what is still evidence under the new key** | No refetching | One more rule |
 | Two certified branches of an inbox | Keep both | A captured source section cannot unsend mail | A record is no longer one chain, for readers or for copies |
-| | **The higher number, or else hash, wins** | Any two records have a join | A captured source can replace its own senders' mail. That is beyond the assumptions, and [security.md](../docs/security.md#when-the-assumptions-fail) says so. |
+| | **The higher number, or else hash, wins** | Any two records have a join | A captured source can replace its own senders' mail. That is beyond the assumptions, and [security.md](security-analysis.md#when-the-assumptions-fail) says so. |
 
 Only the chosen options were built, so the others have reasons and no measurements.
 

@@ -53,6 +53,6 @@ A client that had slept through it, and one that used a forwarder, both went on.
 - A fake router on loopback is the only one that has been tried, and it is named by its URL. The search by multicast is the library's, and has not been run.
 - A seated node is not dialled back at its new address.
 - No test changes what a name stands for, after which the node applies for its next ticket from the new address.
-- Until the next handover, [moves can be kept back](../docs/security.md#nodes-that-move) from clients and distant sections.
+- Until the next handover, [moves can be kept back](security-analysis.md#nodes-that-move) from clients and distant sections.
 - A client whose whole section has moved at once needs an anchor, or a node that it was given. With the only anchor off for 30 s, a message took 33 s to be accepted.
 - Seeded campaigns do not move nodes; only the scenarios above do.

@@ -172,7 +172,7 @@ Nodes count the links that they already had, which came to between 0.06% and 4%,
 The second column leaves out 15 of other kinds. All those of the first came within a second of each other. We had guessed that the many in the second were members who asked for their own section's link just before its last vote came, and
 those were 3. A node that passes a question on could wait for its own fetch instead, which would end most of them. That is not built.
 
-These are copies that cross, which no sender can know of. To be sure of that, the simulator now checks at every turn what each sender *had* been told ([security.md](../docs/security.md#what-p5-leaves-out)). The check
+These are copies that cross, which no sender can know of. To be sure of that, the simulator now checks at every turn what each sender *had* been told ([security.md](security-analysis.md#what-p5-leaves-out)). The check
 first failed through a fault of its own: it forgot questions after a minute or two, and took a paused node that passed one on for its asker. Then it found a real bug. That and three more are in [bugs/earlier.md](bugs/earlier.md).
 
 ## Review

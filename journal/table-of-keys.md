@@ -2,7 +2,7 @@
 
 **Decision.** A section agrees on the keys that it trusts, as records in the state that each of its links names. A chain is walked once, by the members who
 sign the certificate that puts its end in the table. Members who missed that, newcomers and clients take the key from the table. Evidence in a closing state is
-judged by the table alone. Inheritance is gone. The code is `internal/protocol/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](../docs/security.md#the-table-of-keys) says what is trusted. This holds.
+judged by the table alone. Inheritance is gone. The code is `internal/protocol/table`, `trust/table.go` and `trust/refresh.go`, and [security.md](security-analysis.md#the-table-of-keys) says what is trusted. This holds.
 
 ## The problem, and how we knew
 

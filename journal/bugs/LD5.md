@@ -9,7 +9,7 @@ State: fixed.
 **Cause.** `recv` names its state by the device's number. With a new number it had no cursors, or another device's.
 
 **Fix.** `recv` cannot know which device it is, so it does not guess. While the machine has the state of a number beyond the count, it stops, and says which directory to rename or remove.
-[operating.md](../../docs/operating.md#using-a-network) says to give the free number to the last device, so that no other changes. This also stops a second device that has lost its flag from acknowledging for all.
+The manual said to give the free number to the last device, so that no other changes. This also stops a second device that has lost its flag from acknowledging for all.
 
 If the second device has never read on the shared machine, there is only the first one's state. That cannot be told from the first going on alone, which rightly drops what it has read.
 
