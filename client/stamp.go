@@ -180,7 +180,7 @@ func (c *Client) retryStamping(ctx context.Context, try func(context.Context, re
 		if err := try(asking, member); !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		return clientcore.ErrMute
+		return clientcore.ErrSilent
 	})
 }
 

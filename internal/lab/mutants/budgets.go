@@ -22,7 +22,7 @@ func budgetBugs() []mutant {
 		inPackage("protocol/load", "AtTheSlowerRate"), "in 100 timeouts",
 	}, {
 		"budget: saving up any amount of leave", "internal/protocol/load/budget.go",
-		"min(b.earned+leave, mostEarned)", "b.earned + leave",
+		"min(b.earned+tokens, mostEarned)", "b.earned + tokens",
 		inPackage("protocol/load", "SavesUpOnly"), "at once",
 	}, {
 		"budget: a calm member that ignores its section's word", "internal/protocol/core/path.go",

@@ -75,7 +75,7 @@ func collapseBugs() []mutant {
 		"return min(b.Period", "return max(b.Period",
 		inPackage("protocol/clientcore", "AWordThatProvesNothing"), "further members were called",
 	}, {
-		"collapse: a slow answer to a question is thrown away", "internal/protocol/clientcore/canvass.go",
+		"collapse: a slow answer to a question is thrown away", "internal/protocol/clientcore/quorum_read.go",
 		"= 15 * time.Second, 2 * time.Minute", "= time.Second, 10 * time.Second",
 		suite{pkg: "./client", tests: "NoFurtherMembers"}, "deadline exceeded",
 	}, {

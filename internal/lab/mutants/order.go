@@ -213,12 +213,12 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: questions multiply with the backlog",
-			"internal/protocol/clientcore/canvass.go", " && r.open < maxRounds", "",
+			"internal/protocol/clientcore/quorum_read.go", " && r.open < maxRounds", "",
 			client("DoNotMultiply"), "a member has 20. questions",
 		},
 		{
 			"order: a client takes a member's word for the others'",
-			"internal/protocol/clientcore/canvass.go", "if !m.network.AllSigned(signed) {", "if false {",
+			"internal/protocol/clientcore/quorum_read.go", "if !m.network.AllSigned(signed) {", "if false {",
 			client("WithAFasterClock"), "read .*, want",
 		},
 		{

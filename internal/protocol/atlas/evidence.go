@@ -277,7 +277,7 @@ func (a *Atlas) Proof(head chain.Ref, known chain.Known) (proof chain.Proof, who
 	return proof, ok
 }
 
-// Brief is Proof for a fellow member, with the trail that convinced this node.
+// Brief is Proof for a peer in the section, with the trail that convinced this node.
 func (a *Atlas) Brief(head chain.Ref, known chain.Known) (proof chain.Proof) {
 	if !Lacks(known, head) {
 		return proof

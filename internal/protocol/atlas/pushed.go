@@ -33,7 +33,8 @@ func (a *Atlas) LinksSince(far address.Address, theirs, ours chain.Ref) []chain.
 	return proof.Links
 }
 
-// Arrived is Learn for links that came with mail. If they were news, it returns what fellow members will need of them.
+// Arrived is Learn for links that came with mail. If they were news, it returns what the other members will need of
+// them.
 func (a *Atlas) Arrived(links []chain.Link) *chain.Proof {
 	if len(links) == 0 {
 		return nil
@@ -55,7 +56,7 @@ func (a *Atlas) Arrived(links []chain.Link) *chain.Proof {
 }
 
 // memberSince reports whether the node has had its seat since some time. Only members are handed
-// links, so a link from before then may be news to this node alone. Fellows that lack it too will ask.
+// links, so a link from before then may be news to this node alone. Peers that lack it too will ask.
 func (a *Atlas) memberSince(at time.Time) bool {
 	seats := func(key chain.Trusted) bool { return key.Roster.Has(a.env.Self.Key) }
 	for key := a.own.Trusted; key.Birth.After(at); {

@@ -47,7 +47,7 @@ func (a *Atlas) TrustsTable() bool {
 	return a.Live(a.own.Key) && !a.Anchor()
 }
 
-// TakeListed takes a fellow's proof of some keys, and returns those that it lists without giving them.
+// TakeListed takes a peer's proof of some keys, and returns those that it lists without giving them.
 func (a *Atlas) TakeListed(proof *table.Proof) (lacking []quorum.Hash) {
 	before := a.Table.Gains()
 	lacking, err := a.Table.Take(proof, a.TrustsTable())

@@ -79,7 +79,7 @@ func (m *Machine) askHistories() {
 			q := call.Question{Box: mail.Outbox, Floor: id.history.tick(m.now)}
 			newTally := func(roster quorum.Roster) tally { return m.historyTally(id, roster, q.Floor) }
 			id.history.asking = m.briefly(nil)
-			m.canvass(id.history.asking, id, q, newTally, func() {})
+			m.quorumRead(id.history.asking, id, q, newTally, func() {})
 		}
 	}
 	m.unasked = nil

@@ -254,11 +254,11 @@ func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
 func (in *inbox) acknowledge(sc *scope, to *member, acks []mail.Ack, then func(error)) {
 	const perAck = time.Millisecond
 	device := in.identity.Device
-	limit := readPatience + in.m.section.accepting.overdue() + answerTime + time.Duration(len(acks))*perAck
+	limit := quietTime + in.m.section.accepting.overdue() + answerTime + time.Duration(len(acks))*perAck
 	in.m.sync(sc, in.identity, func() {
 		ask(in.m, sc, to, call.Acknowledge{Acks: acks}, limit, func(_ call.Done, err error) {
 			if errors.Is(err, errTimeout) {
-				err = errMute
+				err = errSilent
 			}
 			in.doubt(device, err)
 			then(err)

@@ -8,17 +8,17 @@ import (
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
-// errMute is the fault of a node that does not do its part in time.
-var errMute = errors.New("the node did not answer in time")
+// errSilent is the fault of a node that does not do its part in time.
+var errSilent = errors.New("the node did not answer in time")
 
-// ErrMute is for a driver to say so of an Attempt.
-var ErrMute = errMute
+// ErrSilent is for a driver to say so of an Attempt.
+var ErrSilent = errSilent
 
 // How long a member is passed over after a first fault, by what it costs to try it again.
 const (
-	benchFailed = 5 * time.Second
-	benchMute   = time.Minute
-	benchLiar   = time.Hour
+	demotionFailed = 5 * time.Second
+	demotionSilent = time.Minute
+	demotionLiar   = time.Hour
 	// strikeCost is the distance that each fault adds, until the member serves well again.
 	strikeCost = 20 * time.Millisecond
 	// After forgetAfter, a member that was only slow or busy ranks as before, or an overload would scatter the clients for good.
@@ -38,7 +38,7 @@ type member struct {
 	probed     bool
 	strikes    int
 	faulted    time.Time
-	bench      time.Duration // the gravest of its faults since it was last benched
+	demotion   time.Duration // the gravest of its faults since it was last demoted
 }
 
 func newMember(contact chain.Contact) *member {
@@ -54,41 +54,41 @@ func (m *member) follow(to chain.Contact) {
 	m.Contact = to
 }
 
-// fault benches m for twice as long as last time. Calls that fail together count once.
+// fault demotes m for twice as long as last time. Calls that fail together count once.
 func (m *member) fault(now time.Time, err error) {
-	bench := benchFailed
+	demotion := demotionFailed
 	switch {
-	case errors.Is(err, errMute):
-		bench = benchMute
+	case errors.Is(err, errSilent):
+		demotion = demotionSilent
 	case errors.Is(err, wire.ErrMalformed), errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrRetired):
-		bench = benchLiar
+		demotion = demotionLiar
 	}
-	if !m.benched(now) {
-		m.strikes, m.bench = m.strikes+1, 0
+	if !m.demoted(now) {
+		m.strikes, m.demotion = m.strikes+1, 0
 	}
-	m.faulted, m.bench = now, max(m.bench, bench)
+	m.faulted, m.demotion = now, max(m.demotion, demotion)
 }
 
-func (m *member) benched(now time.Time) bool {
-	return now.Sub(m.faulted) < m.bench<<min(max(m.strikes-1, 0), 5)
+func (m *member) demoted(now time.Time) bool {
+	return now.Sub(m.faulted) < m.demotion<<min(max(m.strikes-1, 0), 5)
 }
 
-// excuse shortens the bench of a member that has not lied.
-func (m *member) excuse(bench time.Duration) {
-	if m.bench < benchLiar {
-		m.bench = min(m.bench, bench)
+// excuse shortens the demotion of a member that has not lied.
+func (m *member) excuse(demotion time.Duration) {
+	if m.demotion < demotionLiar {
+		m.demotion = min(m.demotion, demotion)
 	}
 }
 
-// rank is lower for a better member. The benched come last, and take turns.
+// rank is lower for a better member. The demoted come last, and take turns.
 // All near members rank alike, so that the clients of one region go to the same
 // one, the first in seat order, and their messages share its rounds.
 func (m *member) rank(now time.Time) time.Duration {
 	const last = 1000 * time.Hour
-	if m.benched(now) {
+	if m.demoted(now) {
 		return last - now.Sub(m.faulted)
 	}
-	if m.bench <= benchFailed && now.Sub(m.faulted) > forgetAfter {
+	if m.demotion <= demotionFailed && now.Sub(m.faulted) > forgetAfter {
 		return max(m.roundTrip, near)
 	}
 	return max(m.roundTrip, near) + time.Duration(m.strikes)*strikeCost
@@ -100,13 +100,13 @@ type estimate struct{ mean, deviation time.Duration }
 const (
 	firstOverdue = 450 * time.Millisecond
 	leastOverdue = 300 * time.Millisecond
-	// readPatience is how long the members that a mailbox is drained from may all be quiet.
-	readPatience = time.Second
-	mostPatience = 5 * time.Second
+	// quietTime is how long the members that a mailbox is drained from may all be quiet.
+	quietTime     = time.Second
+	longestSample = 5 * time.Second
 )
 
 func (e *estimate) add(sample time.Duration) {
-	if sample = min(sample, mostPatience); e.mean == 0 {
+	if sample = min(sample, longestSample); e.mean == 0 {
 		e.mean, e.deviation = sample, sample/4
 	}
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 8

@@ -138,8 +138,8 @@ func (s *Stream) askRank() {
 			return others.agreed
 		}
 	}
-	var c *canvass
-	c = s.m.canvass(s.ranking, s.identity, question, newTally, func() {
+	var c *quorumRead
+	c = s.m.quorumRead(s.ranking, s.identity, question, newTally, func() {
 		c.heard.repeat(s.m.historyTally(s.identity, c.heard.roster, question.Floor))
 		s.ranking, s.trouble, s.earlier = nil, nil, nil
 		if len(asked) > 1 {
@@ -238,7 +238,7 @@ func (s *Stream) signAbove(above uint64, waited bool) {
 	if s.refuser != nil {
 		least, step = first.Rank, refusedStep
 		if above < least && !waited {
-			s.m.section.bench(s.refuser, errNotOutranked)
+			s.m.section.demote(s.refuser, errNotOutranked)
 		}
 	}
 	first.SetRank(s.m.network, s.identity.Secret, max(above+step, least)|1)

@@ -180,7 +180,7 @@ func (r *reader) work() {
 		case r.salvager != nil && len(r.salvager.finds) > 0:
 			r.salvager.takeFind()
 		case r.rang && r.lineBusy() > 0:
-			r.setAlarm(min(r.lineBusy(), readPatience))
+			r.setAlarm(min(r.lineBusy(), quietTime))
 			r.policy.wait()
 		case r.rang:
 			r.rang = false

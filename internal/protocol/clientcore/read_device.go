@@ -69,7 +69,7 @@ const (
 )
 
 // listWait is how long a reading may wait for a quorum to give the list.
-const listWait = lastStalls * readPatience
+const listWait = lastStalls * quietTime
 
 var errUnplaced = errors.New("too few members of the section have confirmed the list of devices")
 
@@ -134,7 +134,7 @@ func (r *reader) enter() {
 	if r.identity.Device == (mail.Device{}) {
 		r.awaitPlace(listWait, func() {
 			if r.standing == enrolling {
-				r.awaitPlace(stalls*readPatience, r.begin)
+				r.awaitPlace(stalls*quietTime, r.begin)
 			} else {
 				r.begin()
 			}
@@ -164,7 +164,7 @@ func (r *reader) awaitPlace(limit time.Duration, then func()) {
 
 // complete ends a drain for which a quorum has nothing more. Unless the device is listed, another may have taken mail.
 func (r *reader) complete() {
-	r.awaitPlace(stalls*readPatience, func() {
+	r.awaitPlace(stalls*quietTime, func() {
 		if r.listed() {
 			r.end(r.m.trust.awaitsHandIn())
 		} else {

@@ -88,7 +88,7 @@ func (c CountMissed) apply(m *Machine) {
 	q := call.Question{Box: mail.Inbox, Device: c.Identity.Device, Streams: open[:min(len(open), call.MaxMarks)]}
 	missed := make([]call.Number, 1)
 	c.Task.trouble = errUncounted
-	m.canvass(&c.Task.scope, c.Identity, q, func(roster quorum.Roster) tally {
+	m.quorumRead(&c.Task.scope, c.Identity, q, func(roster quorum.Roster) tally {
 		agree := recollection(roster, missed)
 		return func(from quorum.PublicKey, answer *call.Word) bool {
 			return len(answer.Acknowledged) == len(q.Streams) && agree(from, &call.Word{Acknowledged: []call.Number{in.allMissed(q.Streams, answer)}})

@@ -113,7 +113,7 @@ func (f *follower) ring() {
 		return
 	}
 	if !primary.heard || (f.owed != nil && primary.served[f.owed.stream] < f.owed.last) {
-		f.drop(primary, errMute)
+		f.drop(primary, errSilent)
 		f.restart()
 		return
 	}
@@ -133,14 +133,14 @@ func (f *follower) ring() {
 	})
 }
 
-// A drain is slow if readPatience brings less than leastPace bytes, where each
+// A drain is slow if quietTime brings less than leastPace bytes, where each
 // letter counts letterWeight more than its payload. So a trickle cannot hold it to one member.
 const (
 	leastPace    = 32 << 10
 	letterWeight = 1 << 10
 )
 
-// stalls is how many times in a row a drain waits readPatience in vain before it gives up. After a few it
+// stalls is how many times in a row a drain waits quietTime in vain before it gives up. After a few it
 // has asked every member, and the rest outlast a handover in which a third of them lead badly.
 const stalls = 30
 
@@ -189,7 +189,7 @@ func newDrainer(r *reader) *drainer {
 func (d *drainer) stuck() {}
 
 func (d *drainer) start() {
-	d.setAlarm(readPatience)
+	d.setAlarm(quietTime)
 	d.fill()
 }
 
@@ -309,12 +309,12 @@ func (d *drainer) hear(n *news) {
 	switch n.kind {
 	case newsCaughtUp:
 		if len(d.done) == 0 {
-			d.setAlarm(readPatience)
+			d.setAlarm(quietTime)
 		}
 		d.done[n.from.member] = n.serving
 		d.noteWithheld(n.from.member, n.withheld)
 		d.dismiss(n.from, n.serving)
-		d.benchSilent(n.from)
+		d.demoteSilent(n.from)
 	case newsFailure:
 		d.close(n.from)
 	default:
@@ -322,7 +322,7 @@ func (d *drainer) hear(n *news) {
 		d.paced += n.fresh*letterWeight + n.bytes
 		if d.paced >= leastPace {
 			d.paced = 0
-			d.setAlarm(readPatience)
+			d.setAlarm(quietTime)
 		}
 		if _, ok := d.turns[n.from.member]; !ok && n.fresh > 0 {
 			d.turns[n.from.member] = d.m.now
@@ -422,6 +422,6 @@ func (d *drainer) ring() {
 	for _, s := range d.open {
 		d.asked[s.member] = true
 	}
-	d.setAlarm(readPatience)
+	d.setAlarm(quietTime)
 	d.fill()
 }

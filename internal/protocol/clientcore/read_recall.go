@@ -60,7 +60,7 @@ func (in *inbox) store(t *Task, q call.Question, streams []mail.Stream) {
 		tallied = &storeTally{inbox: in, acks: q.Acks, said: newHeads(roster, len(q.Acks)), stored: map[quorum.PublicKey][]call.Number{}}
 		return tallied.add
 	}
-	c := in.m.canvass(&t.scope, in.identity, q, newTally, func() {
+	c := in.m.quorumRead(&t.scope, in.identity, q, newTally, func() {
 		tallied.conclude()
 		for _, ack := range q.Acks {
 			if in.cursors[ack.Stream].acked == ack.Position {
@@ -89,7 +89,7 @@ type Recall struct {
 func (r Recall) apply(m *Machine) {
 	r.Task.trouble = errUnrecalled
 	q := call.Question{Box: mail.Inbox, Device: r.Identity.Device, Streams: r.Streams}
-	m.canvass(&r.Task.scope, r.Identity, q, func(roster quorum.Roster) tally { return recollection(roster, r.Acked) }, func() { m.finish(r.Task, nil) })
+	m.quorumRead(&r.Task.scope, r.Identity, q, func(roster quorum.Roster) tally { return recollection(roster, r.Acked) }, func() { m.finish(r.Task, nil) })
 }
 
 // askUntouched learns which streams need no question of their own. Nothing waits for it.
@@ -97,8 +97,8 @@ func (r *reader) askUntouched() {
 	if !r.identity.Recall {
 		return
 	}
-	var c *canvass
-	c = r.m.canvass(r.m.briefly(&r.task.scope), r.identity, call.Question{Box: mail.Inbox}, func(roster quorum.Roster) tally {
+	var c *quorumRead
+	c = r.m.quorumRead(r.m.briefly(&r.task.scope), r.identity, call.Question{Box: mail.Inbox}, func(roster quorum.Roster) tally {
 		return func(quorum.PublicKey, *call.Word) bool { return len(c.heard.words) >= roster.Quorum() }
 	}, func() { r.noteUntouched(c.heard) })
 }
@@ -164,8 +164,8 @@ func (r *reader) recall(sc *scope, b *batch, then func()) {
 	acked, served := make([]call.Number, len(q.Streams)), b.ends()
 	r.asking, r.task.trouble = &scope{parent: &r.task.scope}, errUnrecalled
 	newTally := func(roster quorum.Roster) tally { return recollection(roster, acked) }
-	var c *canvass
-	c = r.m.canvass(r.asking, r.identity, q, newTally, func() {
+	var c *quorumRead
+	c = r.m.quorumRead(r.asking, r.identity, q, newTally, func() {
 		r.noteMissed(q.Streams, c.heard)
 		r.noteUntouched(c.heard)
 		for i, stream := range q.Streams {

@@ -154,7 +154,7 @@ func (r *race) fetched(from *member, err error) {
 		r.finish(nil)
 		return
 	case err != nil:
-		r.s.bench(from, err)
+		r.s.demote(from, err)
 		if !r.s.m.trust.untimed || !errors.Is(r.failure, ErrUntimed) { // that says more than an anchor's silence, which comes later
 			r.failure = fmt.Errorf("%s: %w", from.API, err)
 		}

@@ -76,7 +76,7 @@ func (s *Stream) claim(t *Task) {
 	question := outboxQuestion(s.receipted())
 	question.Claims, question.Floor = true, history.tick(m.now)
 	outcome := errNotResumed
-	m.canvass(&t.scope, s.identity, question, func(roster quorum.Roster) tally {
+	m.quorumRead(&t.scope, s.identity, question, func(roster quorum.Roster) tally {
 		learn := m.historyTally(s.identity, roster, question.Floor)
 		var granting, refusing quorum.Seats
 		return func(from quorum.PublicKey, word *call.Word) bool {

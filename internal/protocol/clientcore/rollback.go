@@ -139,7 +139,7 @@ func (k *courier) askHead() {
 	k.askingHead = true
 	rollbacks := k.m.rollbacks
 	var said *heads
-	k.m.canvass(&k.scope, k.identity, outboxQuestion(own), func(roster quorum.Roster) tally {
+	k.m.quorumRead(&k.scope, k.identity, outboxQuestion(own), func(roster quorum.Roster) tally {
 		said = newHeads(roster, 1)
 		return func(from quorum.PublicKey, word *call.Word) bool {
 			said.add(from, word)

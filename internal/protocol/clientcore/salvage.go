@@ -263,7 +263,7 @@ func (v *visit) verify(runs []call.Run) {
 	}, func(error) {
 		for i, letters := range f.runs {
 			for _, m := range old[i] {
-				v.earn(&m, time.Duration(letterWeight+len(m.Payload))*readPatience/leastPace)
+				v.earn(&m, time.Duration(letterWeight+len(m.Payload))*quietTime/leastPace)
 			}
 			if len(letters) > 0 {
 				v.earn(&letters[len(letters)-1].Message, PageTime)

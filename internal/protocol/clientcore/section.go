@@ -55,11 +55,11 @@ type section struct {
 	consulted time.Time // when an anchor was last asked for a second opinion
 	looked    time.Time // when the sibling was last asked
 
-	wave      timer.Timer // runs during a survey
-	pings     int         // first pings that are unanswered
-	unready   []waiter    // for a first answer
-	impatient time.Time   // when those go on without one
-	upkeep    timer.Timer
+	wave       timer.Timer // runs during a survey
+	pings      int         // first pings that are unanswered
+	unready    []waiter    // for a first answer
+	surveyEnds time.Time   // when those go on without one
+	upkeep     timer.Timer
 }
 
 func (s *section) open(m *Machine, config *Config) error {
@@ -111,7 +111,7 @@ func (s *section) adopt(census *chain.Census, moves chain.Moves) {
 	// A move stands against a node that does not repeat it only while its member answers, since it may have been a replay.
 	standing := slices.DeleteFunc(slices.Clone(s.moves), func(move chain.Move) bool {
 		m := s.member(move.Listed.Key)
-		return m == nil || m.benched(s.m.now)
+		return m == nil || m.demoted(s.m.now)
 	})
 	if moves = standing.Merge(s.m.network, census.Members, moves); !slices.Equal(moves, s.moves) {
 		s.moves = moves
@@ -163,7 +163,7 @@ func (s *section) best(ruledOut func(*member) bool) (best *member) {
 	return best
 }
 
-// scattered is best in an order of this client's own, with the benched last. If all who wait called the same
+// scattered is best in an order of this client's own, with the demoted last. If all who wait called the same
 // third of the members, they would starve just enough of those to leave the section without a quorum.
 func (s *section) scattered(ruledOut func(*member) bool) *member {
 	if s.lot == 0 {
@@ -172,7 +172,7 @@ func (s *section) scattered(ruledOut func(*member) bool) *member {
 	var drawn *member
 	lot := func(m *member) uint64 { return (binary.BigEndian.Uint64(m.Key[:]) | 1) * s.lot }
 	for _, m := range s.members {
-		if !ruledOut(m) && !m.benched(s.m.now) && (drawn == nil || lot(m) < lot(drawn)) {
+		if !ruledOut(m) && !m.demoted(s.m.now) && (drawn == nil || lot(m) < lot(drawn)) {
 			drawn = m
 		}
 	}
@@ -187,7 +187,7 @@ func (s *section) whenReady(sc *scope, then func(error)) {
 			return
 		}
 		if len(s.unready) == 0 {
-			s.impatient = s.m.now.Add(surveyTime)
+			s.surveyEnds = s.m.now.Add(surveyTime)
 		}
 		s.unready = append(s.unready, waiter{scope: sc, then: then})
 		s.survey()
@@ -206,7 +206,7 @@ func (s *section) whenReady(sc *scope, then func(error)) {
 func (s *section) measured() {
 	answered := slices.ContainsFunc(s.members, func(m *member) bool { return m.roundTrip != unmeasured })
 	exhausted := !s.wave.Running() && s.pings == 0
-	if answered || exhausted || s.m.now.After(s.impatient) {
+	if answered || exhausted || s.m.now.After(s.surveyEnds) {
 		s.m.release(s.unready, nil)
 		s.unready = nil
 	}
@@ -287,7 +287,7 @@ func (s *section) keepUp() {
 		m.probed = m.probed && s.stalled()
 	}
 	if best := s.best(nil); best != nil {
-		s.knock(best)
+		s.checkAlive(best)
 	}
 	s.survey()
 	s.refreshUnless(refreshGap)
@@ -296,14 +296,14 @@ func (s *section) keepUp() {
 	}
 }
 
-func (s *section) bench(m *member, err error) {
+func (s *section) demote(m *member, err error) {
 	s.m.log.Debug("passing over a node", "node", m.API, "reason", err)
 	m.fault(s.m.now, err)
 }
 
-// fault benches a member, and looks whether the section has changed, which would explain it.
+// fault demotes a member, and looks whether the section has changed, which would explain it.
 func (s *section) fault(m *member, err error) {
-	s.bench(m, err)
+	s.demote(m, err)
 	if errors.Is(err, mail.ErrUnavailable) || errors.Is(err, mail.ErrElsewhere) {
 		s.refreshUnless(firstWait) // even a section that is left alone, since load explains neither
 	}
@@ -313,18 +313,18 @@ func (s *section) fault(m *member, err error) {
 // served notes how long a member took to have a message accepted.
 func (s *section) served(m *member, took time.Duration) {
 	s.accepting.add(took)
-	now, benched := s.m.now, 0
-	m.excuse(benchFailed) // it was slow at worst
+	now, demoted := s.m.now, 0
+	m.excuse(demotionFailed) // it was slow at worst
 	if took < s.accepting.overdue() && now.Sub(m.faulted) > took {
 		m.strikes = 0
 	}
 	for _, other := range s.members {
-		if other.benched(now) {
-			benched++
+		if other.demoted(now) {
+			demoted++
 		}
 	}
 	// If most have failed and yet a quorum now signs, the fault was the section's or the client's own.
-	if 2*benched > len(s.members) {
+	if 2*demoted > len(s.members) {
 		for _, other := range s.members {
 			other.excuse(0)
 			other.strikes = 0

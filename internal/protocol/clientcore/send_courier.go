@@ -42,8 +42,8 @@ const (
 // errWaited is the reason for a resend, which need not be the member's fault.
 var errWaited = errors.New("the receipt is overdue")
 
-// errBenched is the reason for passing over a member whose fault the section has already noted.
-var errBenched = errors.New("the member has failed")
+// errDemoted is the reason for passing over a member whose fault the section has already noted.
+var errDemoted = errors.New("the member has failed")
 
 // courierState says what a courier waits for. Without a route it goes from acting through
 // queueing and choosing back to acting, and with one it goes through saving for each call.
@@ -196,7 +196,7 @@ func (k *courier) step(now time.Time) time.Time {
 func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error) {
 	due = now.Add(nothingDue)
 	if f := r.unaccepted(); f != nil {
-		due, reason = k.postpone(r, f, k.patience(f.at.Add(f.upload.allowed))), errMute
+		due, reason = k.postpone(r, f, k.nextCallAt(f.at.Add(f.upload.allowed))), errSilent
 	}
 	for _, f := range r.offers {
 		resend := k.resendTime(f)
@@ -280,9 +280,9 @@ func (k *courier) resendTime(f *offer) time.Duration {
 	return resend
 }
 
-// patience returns when to call another member for messages that have been sent by some time. That
+// nextCallAt returns when to call another member for messages that have been sent by some time. That
 // member passes them to the same leader as the one before, so it costs little to call one too many.
-func (k *courier) patience(sent time.Time) time.Time {
+func (k *courier) nextCallAt(sent time.Time) time.Time {
 	called := len(k.passed)
 	switch {
 	case k.paired:
@@ -390,7 +390,7 @@ func (k *courier) backOff(err error) {
 	switch {
 	case errors.Is(err, mail.ErrOverloaded):
 		wait = min(wait*overloadBackoff, longestBackoff)
-	case errors.Is(err, errMute), errors.Is(err, errWaited):
+	case errors.Is(err, errSilent), errors.Is(err, errWaited):
 		wait = 0 // it has waited already
 	}
 	k.trouble, k.resumeAt = err, k.m.now.Add(wait)
@@ -548,10 +548,10 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 
 // progress forgets past failures. If a member has served promptly, those before it were at fault after all.
 func (k *courier) progress(server *member, took time.Duration) {
-	prompt := took < 2*answerTime && k.agreed(errMute) <= k.m.section.witnesses() // or the fault was the section's
+	prompt := took < 2*answerTime && k.agreed(errSilent) <= k.m.section.witnesses() // or the fault was the section's
 	for _, p := range k.passed {
-		if prompt && p.member != server && k.refusal == nil && !errors.Is(p.reason, errBenched) {
-			k.m.section.bench(p.member, p.reason)
+		if prompt && p.member != server && k.refusal == nil && !errors.Is(p.reason, errDemoted) {
+			k.m.section.demote(p.member, p.reason)
 		}
 	}
 	if took < pingTime {
@@ -594,8 +594,8 @@ func (k *courier) failed(r *route, err error) {
 func (k *courier) leave(r *route, err error) {
 	k.setRoute(nil)
 	k.backOff(fmt.Errorf("%s: %w", r.member.API, err))
-	if errors.Is(err, errMute) {
-		k.leaveMute(r)
+	if errors.Is(err, errSilent) {
+		k.leaveSilent(r)
 		return
 	}
 	if r.busy && errors.Is(err, mail.ErrOverloaded) {
@@ -614,7 +614,7 @@ func (k *courier) leave(r *route, err error) {
 	i := slices.IndexFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
 	if i < 0 {
 		// It has had its turn too. Otherwise, once all the living had refused, only the dead would be asked.
-		k.pass(r.member, errBenched)
+		k.pass(r.member, errDemoted)
 		k.m.section.fault(r.member, err)
 		return
 	}
@@ -640,16 +640,17 @@ func (k *courier) agreed(reason error) (count int) {
 	return count
 }
 
-// leaveMute passes over a member that has not had messages accepted in time. It is blamed only if another does better.
-func (k *courier) leaveMute(r *route) {
+// leaveSilent passes over a member that has not had messages accepted in time. It is blamed only if another does
+// better.
+func (k *courier) leaveSilent(r *route) {
 	section, second := &k.m.section, k.paired
-	k.pass(r.member, errMute)
+	k.pass(r.member, errSilent)
 	if r.busy || section.busy() {
 		k.paired = false
 		return
 	}
 	// Those that have refused have no call, and so cannot be the honest one that is at work.
-	enough := k.agreed(errMute)+k.agreed(errWaited) >= section.witnesses()
+	enough := k.agreed(errSilent)+k.agreed(errWaited) >= section.witnesses()
 	k.paired = !second && !k.held(r.offered) && !k.unheard(r)
 	switch {
 	case second:

@@ -49,7 +49,7 @@ func (k *courier) inquire(r *route, now time.Time) time.Time {
 func (k *courier) askForReceipt(r *route, f *offer) {
 	for _, m := range k.others(r.member) {
 		request := call.Receipt{Stream: k.name, Number: f.last, Known: k.m.trust.knownOf(k.name.Recipient), Pass: k.m.pass(k.identity, m.Key)}
-		ask(k.m, &r.scope, m, request, 2*mostPatience, func(answer call.Delivered, err error) {
+		ask(k.m, &r.scope, m, request, 2*longestSample, func(answer call.Delivered, err error) {
 			if err == nil {
 				k.takeReceipt(r, f, m, answer)
 			}
@@ -62,11 +62,11 @@ func (k *courier) takeReceipt(r *route, f *offer, from *member, answer call.Deli
 	k.attested(&route{member: from, scope: scope{parent: &r.scope}}, f, mail.Inbox, answer, func(err error) {
 		switch {
 		case err == nil && kept:
-			k.m.section.bench(r.member, errMute)
+			k.m.section.demote(r.member, errSilent)
 		case errors.Is(err, chain.ErrRetired) && k.m.now.Sub(f.at) > k.m.network.Params.Grace/2:
 			k.failed(r, errWaited) // it is old enough for that to be true, and only a resend gets it signed again
 		case errors.Is(err, chain.ErrInvalid):
-			k.m.section.bench(from, err)
+			k.m.section.demote(from, err)
 		}
 	})
 }
@@ -74,7 +74,7 @@ func (k *courier) takeReceipt(r *route, f *offer, from *member, answer call.Deli
 // others returns up to receiptsAsked members but m, at random, and none that is known to lie.
 func (k *courier) others(m *member) []*member {
 	others := slices.DeleteFunc(slices.Clone(k.m.section.members), func(other *member) bool {
-		return other == m || (other.bench == benchLiar && other.benched(k.m.now))
+		return other == m || (other.demotion == demotionLiar && other.demoted(k.m.now))
 	})
 	k.m.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return others[:min(receiptsAsked, len(others))]

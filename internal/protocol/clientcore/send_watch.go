@@ -33,13 +33,13 @@ func (s *section) watch(holders []*member) {
 	}
 	s.watched = s.m.now
 	next := slices.MinFunc(holders, func(a, b *member) int { return a.watch.asked.Compare(b.watch.asked) })
-	s.knock(next)
+	s.checkAlive(next)
 	s.m.set(new(timer.Timer), nil, max(pingTime, s.pinging.overdue())-roundTripTime, func() {
 		if next.watch.answered() || s.busy() {
 			return
 		}
 		for _, m := range holders {
-			s.knock(m)
+			s.checkAlive(m)
 		}
 		s.m.set(new(timer.Timer), nil, roundTripTime, func() {
 			for _, m := range holders {
@@ -49,8 +49,8 @@ func (s *section) watch(holders []*member) {
 	})
 }
 
-// knock pings a member, unless a ping is under way.
-func (s *section) knock(m *member) {
+// checkAlive pings a member, unless a ping is under way.
+func (s *section) checkAlive(m *member) {
 	w := &m.watch
 	if w.open {
 		return

@@ -309,7 +309,7 @@ func (f *fetch) askPage() {
 		return
 	}
 	if f.m.now.Sub(f.began) > fetchTime {
-		f.then(errMute)
+		f.then(errSilent)
 		return
 	}
 	f.pages++

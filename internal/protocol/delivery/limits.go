@@ -20,7 +20,7 @@ const (
 	// ResendWork is the price of the two rounds that a message may take again.
 	ResendWork = 2 * time.Millisecond
 	// UsefulCall is given back for a call that brings new mail, or lets mail go. How much
-	// of that a section takes is for the entrance to say, and a busy host may fill it.
+	// of that a section takes is for admission control to say, and a busy host may fill it.
 	UsefulCall = 2 * quota.Call
 )
 

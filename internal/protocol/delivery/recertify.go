@@ -14,8 +14,8 @@ const (
 	MaxReclaims = 256
 	// ReclaimFor is how long a node waits for the answer to AskAgain.
 	ReclaimFor = 20 * time.Second
-	// StrainedListing is how long a list of another section's members is kept on full machines.
-	StrainedListing = 5 * time.Minute
+	// listingLife is how long AskAgain goes by a list of a section's members before it fetches a new one.
+	listingLife = 5 * time.Minute
 )
 
 // MaySignAgain reports whether the node has room to answer another Recertify.
@@ -31,7 +31,7 @@ func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail
 	} else {
 		d.Relay.Send(end, m, 0, func(*peer.Answer) {})
 	}
-	if d.Env.Now.Sub(listed) > StrainedListing {
+	if d.Env.Now.Sub(listed) > listingLife {
 		d.Trust.Locate(end, func() {})
 	}
 }

@@ -11,9 +11,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// An inbox's hearsay waits for its source. If the mail is still on its way, the next parcel confirms it, and if it has been released, a new
-// certificate does. It is denied only if a quorum of the source's members hold a rival, since no other chain can then have been certified.
-// That they lack it is not enough: members with old disks may have made a root that forgot a receipt. Each asker hears them for itself, so that takes no round.
+// An inbox's unverified mail waits for its source. If the mail is still on its way, the next parcel confirms it, and if
+// it has been released, a new certificate does. It is denied only if a quorum of the source's members hold a rival,
+// since no other chain can then have been certified. That they lack it is not enough: members with old disks may have
+// made a root that forgot a receipt. Each asker hears them for itself, so that takes no round.
 //
 // Mail that a former member brings back is asked about in the same way. If a quorum cannot sign for it, no section will ever take it, and its holder need not wait.
 
@@ -76,7 +77,7 @@ func (in *Inbox) noteClosed(all *denials, roster quorum.Roster, m *peer.Disowned
 	}
 }
 
-// noteRival counts an answer that shows a rival of an inbox's hearsay.
+// noteRival counts an answer that shows a rival of an inbox's unverified mail.
 func (in *Inbox) noteRival(all *denials, roster quorum.Roster, m *peer.Disowned) {
 	inbox := in.Ledger.Get(mail.Inbox, m.Stream)
 	held, known := in.Ledger.Position(inbox, m.Held.Number)
@@ -122,7 +123,8 @@ func (in *Inbox) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) 
 
 // Old disks can make a source forget mail that it has certified. It can then neither confirm nor deny that, and no inbox may believe the old
 // certificate. But the messages still have their sender's signatures, on which anyone may send them. So a node that has itself seen a live
-// certificate for them hands them back, and they are certified and delivered anew. Nobody hands back hearsay, which a forger may have planted.
+// certificate for them hands them back, and they are certified and delivered anew. Nobody hands back unverified mail,
+// which a forger may have planted.
 
 // handBack gives one of a source's members the next few messages that the node has set aside, if they follow what the source holds.
 func (in *Inbox) handBack(stream mail.Stream, held mail.Position) {

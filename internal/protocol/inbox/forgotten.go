@@ -16,7 +16,7 @@ func (in *Inbox) RepeatReceipt(m *peer.Recertify) {
 	}
 	in.Env.Cause.Wasted += delivery.ResendWork
 	inbox := in.Ledger.Get(mail.Inbox, m.Stream)
-	head := inbox.Vouched() // if hearsay follows, this much lets those who have witnessed the rest hand it back
+	head := inbox.Vouched() // if unverified mail follows, this much lets those who have witnessed the rest hand it back
 	if head.Number == 0 || inbox.Head.Number < m.Position.Number {
 		return
 	}
@@ -35,7 +35,7 @@ func (in *Inbox) liveEvidence(inbox *stream.Entry) *mail.Attestation {
 
 // receiptable returns the position whose receipt answers a certificate, with its evidence. A source that has forgotten may certify a rival
 // of what the inbox holds, or of what has been acknowledged and can no longer be compared. It gets the receipt for the head, which puts it right.
-// If the head is hearsay, the receipt for what has been acknowledged does that.
+// If the head is unverified, the receipt for what has been acknowledged does that.
 func (in *Inbox) receiptable(certificate *mail.Attestation) (mail.Position, *mail.Attestation) {
 	if first, released := certificate.Position.Released(); released {
 		return mail.LostPosition(first), certificate

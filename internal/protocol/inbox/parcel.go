@@ -91,7 +91,7 @@ func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
 	}
 }
 
-// standIn asks for an offer that was left to the leader, unless its round would have to wait long for leave.
+// standIn asks for an offer that was left to the leader, unless its round would have to wait long for its budget.
 func (in *Inbox) standIn(a *arrival) {
 	if a.Accepted || in.Rounds.MayProbe() || !in.Env.Loaded() {
 		in.greet(a)

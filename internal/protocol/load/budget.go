@@ -2,10 +2,10 @@ package load
 
 import "time"
 
-// mostEarned bounds the leave that a Budget saves up from its successes.
+// mostEarned bounds the tokens that a Budget saves up from its successes.
 const mostEarned = 256
 
-// Budget is the leave to do work a second time, or in another node's place.
+// Budget is a token bucket for work that is done a second time, or in another node's place.
 //
 // It gives probes at a fixed rate. Any further retry must be earned by one that was needed, has succeeded, and has
 // met no queue. So retries are bounded by the work that has finished, and use only time that nothing else wants.
@@ -65,7 +65,7 @@ func (b *Budget) Interval(now time.Time) time.Duration {
 // Refill gives back the whole burst.
 func (b *Budget) Refill() { b.used = 0 }
 
-// Allows reports whether there is leave for a retry.
+// Allows reports whether there is a token for a retry.
 func (b *Budget) Allows(now time.Time) bool {
 	if !b.earns(now) {
 		return b.usedBy(now) == 0 // or every node would spend its burst as the load begins
@@ -73,7 +73,7 @@ func (b *Budget) Allows(now time.Time) bool {
 	return b.earned > 0 || b.usedBy(now) <= float64(b.rate.Burst-1)
 }
 
-// Take uses up the leave for work of some price, which is 1 for a plain retry, and reports whether there was any.
+// Take spends the tokens for work of some price, which is 1 for a plain retry, and reports whether there were any.
 // Dear work may leave the budget in debt, or cheap work would keep it out for good.
 func (b *Budget) Take(now time.Time, price int) bool {
 	if !b.Allows(now) {
@@ -86,11 +86,11 @@ func (b *Budget) Take(now time.Time, price int) bool {
 }
 
 // Earn follows a retry that was needed and has succeeded.
-func (b *Budget) Earn(now time.Time, leave int) {
+func (b *Budget) Earn(now time.Time, tokens int) {
 	if !b.earns(now) {
 		b.earned = 0
 	} else {
-		b.earned = min(b.earned+leave, mostEarned)
+		b.earned = min(b.earned+tokens, mostEarned)
 	}
 }
 

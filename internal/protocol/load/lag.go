@@ -1,5 +1,5 @@
 // Package load owns the signals of load, the timeouts that follow from the lag, how long batches wait (utilization.go),
-// and the leave to retry (budget.go).
+// and the budgets for retries (budget.go).
 //
 // Slow and broken cannot be told apart, so nothing here tries. The lag is how long work
 // waits for a CPU: this node's own, or that of the median voter in its rounds, which a third
@@ -152,12 +152,14 @@ func (g *Gauge) VotersKeepUp(since time.Time) bool {
 	return g.rounds[1].at.After(since) && max(g.rounds[0].lag, g.rounds[1].lag) < Busy
 }
 
-// Mean returns the lag with single waits counted too. It rises sooner on a full machine, but also after any one long turn.
+// Mean returns the lag with single waits counted too. It rises sooner on an overloaded machine, but also after any one
+// long turn.
 func (g *Gauge) Mean(now time.Time) time.Duration { return max(g.Read(now), g.mean.read(now)) }
 
 // Peak returns the lag that others on such machines may have. A kernel is quick to run a process that mostly sleeps, and
-// gives a busy one only its share. So on a full machine a follower waits now and then, while its leader waits all the time.
-// A follower that went by its own lag would keep doing the leader's work over again, and so fill the machine for good.
+// gives a busy one only its share. So on an overloaded machine a follower waits now and then, while its leader waits
+// all the time. A follower that went by its own lag would keep doing the leader's work over again, and so fill the
+// machine for good.
 func (g *Gauge) Peak(now time.Time) time.Duration {
 	return max(g.Read(now), min(Calm+peakMargin*(g.recent(now)-Calm), most))
 }

@@ -69,9 +69,9 @@ func (g *Gauge) Excess() Utilization {
 // Utilization returns that of the node's own machine.
 func (g *Gauge) Utilization() Utilization { return g.machine.Utilization }
 
-// Credible returns how much of a frame's delay on its way counts as a wait for the CPU. On a full machine packets queue
-// before they reach a socket, where no clock of the node's can time them. But a peer can feign such a delay, and so
-// lengthen every timeout. So it counts only if the machine has no CPU to spare.
+// Credible returns how much of a frame's delay on its way counts as a wait for the CPU. On an overloaded machine
+// packets queue before they reach a socket, where no clock of the node's can time them. But a peer can feign such a
+// delay, and so lengthen every timeout. So it counts only if the machine has no CPU to spare.
 func (g *Gauge) Credible(queued time.Duration) time.Duration {
 	if g.machine.Utilization < saturated {
 		return 0

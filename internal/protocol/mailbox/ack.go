@@ -21,7 +21,7 @@ import (
 
 // Anyone can sign acknowledgements for streams that never existed. So a member passes on only
 // those for mail that it holds, and checks no other signature but the first of a call. That is a rule
-// of the entrance alone: a sync must still take one that is past the head, since it excuses missing bodies.
+// of admission alone: a sync must still take one that is past the head, since it excuses missing bodies.
 
 const (
 	// maxAcks bounds one call, and the early acknowledgements of all the members together.

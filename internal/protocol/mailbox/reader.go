@@ -364,7 +364,7 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 		}
 		after, last := max(box.sent, acknowledged), e.Head.Number
 		if seen := e.Witnessed().Number; seen > after && !r.salvage {
-			last = seen // nobody will sign for hearsay, which must not hold up the mail before it
+			last = seen // nobody will sign for unverified mail, which must not hold up the mail before it
 		}
 		run := call.Run{Messages: mb.Ledger.First(e, after, last, room-r.bytes)}
 		if len(run.Messages) == 0 {

@@ -5,7 +5,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 )
 
-// withhold takes a box out of a reader's backlog if all that is left of it is hearsay, and names it for CaughtUp.
+// withhold takes a box out of a reader's backlog if all that is left of it is unverified, and names it for CaughtUp.
 // Only its source can settle that mail, and may never. The box is still tried again for as long as the reader stays.
 func (mb *Mailbox) withhold(r *reader, slot stream.Slot) {
 	box := r.boxes[slot]

@@ -33,7 +33,8 @@ const (
 	againTimeouts = 3
 	// A poll without a quorum is repeated at each timeout. After pollTimeouts the client gets what there is, to add to what others have gathered.
 	pollTimeouts = 15
-	// A member charges its fellow for a poll. That one charges its clients pollPrice times as much, so that no stranger can have it slowed.
+	// A member charges its peer for a poll. That one charges its clients pollPrice times as much, so that no stranger
+	// can have it slowed.
 	pollPrice = 8
 	// So many of the questions that other members have put are remembered.
 	maxOverheard = 1 << 13
@@ -172,7 +173,8 @@ func (ps *Polls) Flush() {
 }
 
 // overhear notes a question that another member has put. A client that waits gives it to over a third of
-// them, and all would poll for it. So on a full machine it is left to the first for a while, whose answer ends the other calls.
+// them, and all would poll for it. So on an overloaded machine it is left to the first for a while, whose answer ends
+// the other calls.
 func (ps *Polls) overhear(asked quorum.Hash) {
 	if _, known := ps.overheard[asked]; !known && len(ps.overheard) < maxOverheard && ps.Env.Loaded() {
 		ps.overheard[asked] = ps.Env.Now
@@ -180,7 +182,7 @@ func (ps *Polls) overhear(asked quorum.Hash) {
 }
 
 // pollGap returns how far apart this member's polls are. Impatient clients spread their questions
-// over all the members, so on full machines those that poll share one pace, and do not each have their own.
+// over all the members, so on overloaded machines those that poll share one pace, and do not each have their own.
 func (ps *Polls) pollGap() time.Duration {
 	gap := load.Stretch(ps.Env.Peak()) / pollShare
 	if ps.Env.Loaded() {

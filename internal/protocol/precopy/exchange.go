@@ -63,10 +63,10 @@ func (p *Precopy) Storing() bool {
 
 func (p *Precopy) begin() {
 	p.env.Log.Info("members differ, and copy each other before the handover", "key", p.section.Ref)
-	p.began, p.order = p.env.Now, p.env.Rand.Perm(len(p.fellows))
+	p.began, p.order = p.env.Now, p.env.Rand.Perm(len(p.members))
 	// Another member may lack all that has come since the key's root.
 	p.earned = p.excess(p.section.Root, math.MaxInt64-1)
-	p.own.Stage, p.own.Holds = peer.Copying, make([]quorum.Hash, len(p.fellows))
+	p.own.Stage, p.own.Holds = peer.Copying, make([]quorum.Hash, len(p.members))
 	p.offer()
 	p.announce()
 }
@@ -79,19 +79,19 @@ func (p *Precopy) offer() {
 	seat := p.section.Roster.Seat(p.env.Self.Key)
 	p.own.Root, p.own.Holds[seat], p.offered = root, root, p.ticks
 	p.book.Throttle.Cover()
-	p.fellows[seat].source = source{tried: root, stored: root, joined: root}
+	p.members[seat].source = source{tried: root, stored: root, joined: root}
 }
 
 // copy keeps the lanes full, and at each tick says how far the member has come.
 func (p *Precopy) copy() {
 	running, pending := 0, false
-	for seat := range p.fellows {
-		if f := &p.fellows[seat]; p.account(seat, f) && !f.crawls {
+	for seat := range p.members {
+		if f := &p.members[seat]; p.account(seat, f) && !f.crawls {
 			running++
 		}
 	}
 	for _, seat := range p.order {
-		f := &p.fellows[seat]
+		f := &p.members[seat]
 		for running < lanes && p.start(seat, f) {
 			if p.account(seat, f) {
 				running++
@@ -103,18 +103,18 @@ func (p *Precopy) copy() {
 	if p.ticked || !pending && p.own.Stage != peer.Done {
 		p.review(pending)
 	}
-	p.openIf(func(f *fellow) bool { return f.Stage == peer.Done || f.gone() })
+	p.openIf(func(f *member) bool { return f.Stage == peer.Done || f.gone() })
 	if p.left() <= 0 {
 		p.own.Open = true
 	}
 }
 
 func (p *Precopy) present(seat int) bool {
-	return !p.absent.Has(seat) && !p.fellows[seat].gone()
+	return !p.absent.Has(seat) && !p.members[seat].gone()
 }
 
 // account notes what a source's copy has brought, and reports whether it is still running.
-func (p *Precopy) account(seat int, f *fellow) bool {
+func (p *Precopy) account(seat int, f *member) bool {
 	c := f.copy
 	if c == nil {
 		return false
@@ -127,7 +127,7 @@ func (p *Precopy) account(seat int, f *fellow) bool {
 	if f.offers == 1 || c.Weight() > heavy {
 		p.earned += gain
 	}
-	if f.total > p.book.Most(len(p.fellows)-p.section.Roster.Quorum()) {
+	if f.total > p.book.Most(len(p.members)-p.section.Roster.Quorum()) {
 		p.repair.Stop(c) // no honest member can have been given so much
 	}
 	if c.Running() {
@@ -141,7 +141,7 @@ func (p *Precopy) account(seat int, f *fellow) bool {
 }
 
 // next returns the copy that a source is due, if any.
-func (p *Precopy) next(seat int, f *fellow) (*repair.Copy, bool) {
+func (p *Precopy) next(seat int, f *member) (*repair.Copy, bool) {
 	switch {
 	case f.copy.Running():
 	case f.stored != f.joined && f.aside > outgrown && p.joining() && p.holders(seat, f.stored) >= p.section.Roster.Quorum():
@@ -153,7 +153,7 @@ func (p *Precopy) next(seat int, f *fellow) (*repair.Copy, bool) {
 }
 
 // start begins that copy.
-func (p *Precopy) start(seat int, f *fellow) bool {
+func (p *Precopy) start(seat int, f *member) bool {
 	c, due := p.next(seat, f)
 	if !due || c.Purpose == repair.Report && p.ticks < f.rests {
 		return false
@@ -172,16 +172,16 @@ func (p *Precopy) start(seat int, f *fellow) bool {
 // joining reports whether offers are still joined. Those who have joined one differ from those who
 // have not, so that ends once the key can be sealed at any moment, and well before time is up.
 func (p *Precopy) joining() bool {
-	open := p.count(func(f *fellow) bool { return f.Open })
+	open := p.count(func(f *member) bool { return f.Open })
 	return open < p.section.Roster.Witnesses() && p.env.Now.Sub(p.began) < p.longest()/2
 }
 
 // holders counts those who have stored an offer.
 func (p *Precopy) holders(seat int, root quorum.Hash) int {
-	return p.count(func(f *fellow) bool { return f.holds(seat, root) })
+	return p.count(func(f *member) bool { return f.holds(seat, root) })
 }
 
-func (f *fellow) holds(seat int, root quorum.Hash) bool {
+func (f *member) holds(seat int, root quorum.Hash) bool {
 	return seat < len(f.Holds) && f.Holds[seat] == root
 }
 
@@ -190,17 +190,18 @@ func (p *Precopy) review(pending bool) {
 	self := p.section.Roster.Seat(p.env.Self.Key)
 	taken := p.holders(self, p.own.Root) >= p.section.Roster.Quorum()
 	throttle := &p.book.Throttle
-	// Without a quorum nothing can be sealed, and survivors must be able to mend each other for their readers.
-	if p.count(func(f *fellow) bool { return !f.gone() }) < p.section.Roster.Quorum() {
+	// Without a quorum nothing can be sealed, and survivors must be able to repair each other for their readers.
+	if p.count(func(f *member) bool { return !f.gone() }) < p.section.Roster.Quorum() {
 		throttle.Lift()
 	} else if !throttle.Imposed() {
 		throttle.Impose()
 	}
-	// At first mail is not let in for what has been copied. If nobody is hostile, all are then soon level, and it waits less.
-	if taken && p.ticks >= patientTicks {
+	// At first mail is not let in for what has been copied. If nobody is hostile, all are then soon in sync, and it
+	// waits less.
+	if taken && p.ticks >= lateTicks {
 		throttle.Copied() // so mail flows as fast as the members can copy it
 	}
-	throttle.Wide = !p.own.Open && p.ticks >= patientTicks && p.left() > leastTicks*p.tickEvery()
+	throttle.Wide = !p.own.Open && p.ticks >= lateTicks && p.left() > leastTicks*p.tickEvery()
 	if throttle.Wide && p.ticked {
 		throttle.Refill(trickle)
 	}
@@ -209,14 +210,14 @@ func (p *Precopy) review(pending bool) {
 	// What was invalid, or has been released since, has used the window and has not made the tree grow.
 	spent := throttle.Covered() == 0 && throttle.Used() > outgrown
 	// Certified mail reaches the others anyway. To offer it as it comes would have them fetch what is already on its way.
-	flowing := throttle.Flowing(p.env.Now) && p.ticks-p.offered < patientTicks
+	flowing := throttle.Flowing(p.env.Now) && p.ticks-p.offered < lateTicks
 	grown := (taken || old) && (spent || !flowing && p.excess(p.own.Root, outgrown) > outgrown)
 	if grown || old && !taken {
 		p.offer()
 	}
 	p.own.Stage = peer.Done
-	for seat := range p.fellows {
-		f := &p.fellows[seat]
+	for seat := range p.members {
+		f := &p.members[seat]
 		if pending || !taken || p.present(seat) && !f.holds(self, p.own.Root) {
 			p.own.Stage = peer.Copying
 		}
@@ -224,7 +225,7 @@ func (p *Precopy) review(pending bool) {
 			f.crawls, f.gained = f.gained < slowest, 0
 		}
 	}
-	said := &p.fellows[self]
+	said := &p.members[self]
 	stored := said.quiet > 0 && !slices.Equal(said.Holds, p.own.Holds) // at most once in a tick, and not for each copy
 	moved := said.Stage != p.own.Stage || said.Open != p.own.Open
 	if stored || moved || said.quiet >= ticksPerTimeout {

@@ -1,4 +1,5 @@
-// Package precopy brings the members of a section level before they seal its key, so that little is left to copy while mail waits.
+// Package precopy brings the members of a section in sync before they seal its key, so that little is left to copy
+// while mail waits.
 //
 // A closing state takes all that a quorum reports, and a quorum must hold it. If the hostile members fall silent, that
 // means every honest one. So, as in the live migration of a virtual machine, what differs is copied while the section
@@ -7,14 +8,15 @@
 //
 //	idle       -> started    it has copied a leader's snapshot, or Levels from more than a third
 //	started    -> throttled  Levels from a quorum
-//	started    -> open       there is no quorum in time, or the member is strained and its own difference is light
+//	started    -> open       there is no quorum in time, or the member is overloaded and its own difference is light
 //	throttled  -> open       every member holds the leader's final snapshot and little else, or this one has for a while
 //	throttled  -> copying    some member does not, or this one has taken much while the key stayed unsealed
-//	throttled  -> open       the same on full machines, unless the member's own difference is heavy
+//	throttled  -> open       the same on overloaded machines, unless the member's own difference is heavy
 //	copying    -> open       every member holds what every other offers, or the deadline has passed
 //
 // A member that starts tells only the leader, and throttles itself when the final snapshot comes. So it tells all the
-// others just once, when it has compared that. A strained one would not wait for them, and tells them nothing unasked.
+// others just once, when it has compared that. An overloaded one would not wait for them, and tells them nothing
+// unasked.
 //
 // An ordinary handover never gets to copying, which is in exchange.go. One that does goes on with it until the seal, open or not.
 package precopy
@@ -39,9 +41,9 @@ const (
 	// A member that has sent no Level is waited for so long after a quorum has.
 	stragglerTicks = 2
 	// If the key is not sealed after so many, differences may be building up, and a member that has said nothing in as many is gone.
-	patientTicks = 16
-	// A member that is still level waits so many. Only the copying finds out that the quorum is lost.
-	levelTicks = 3 * patientTicks
+	lateTicks = 16
+	// A member that is still in sync waits so many. Only the copying finds out that the quorum is lost.
+	inSyncTicks = 3 * lateTicks
 	// A hurried one has so many times as many.
 	hurry = 4
 )
@@ -84,30 +86,30 @@ type Precopy struct {
 	dirty, ticked bool
 	late          bool // it has done without the copying, and looks only now and then whether it still can
 
-	told     audience
-	toldAt   int  // the tick at which it first told all
-	far      bool // from the leader's final snapshot
-	own      peer.Level
-	fellows  []fellow // by seat, with this member
-	absent   quorum.Seats
-	snapshot *quorum.Hash // the leader's
-	mend     *repair.Copy // of that
+	told         audience
+	toldAt       int  // the tick at which it first told all
+	far          bool // from the leader's final snapshot
+	own          peer.Level
+	members      []member // by seat, with this member
+	absent       quorum.Seats
+	snapshot     *quorum.Hash // the leader's
+	snapshotCopy *repair.Copy // of that
 	exchange
 }
 
-// fellow is what is known of a member.
-type fellow struct {
+// member is what this node knows of the progress in one seat.
+type member struct {
 	peer.Level
 	heard bool
 	quiet int // ticks since it was
 	source
 }
 
-func (f *fellow) gone() bool { return f.quiet >= patientTicks }
+func (f *member) gone() bool { return f.quiet >= lateTicks }
 
 // New returns an idle one.
 func New(e *env.Env, r *repair.Repair, book *allowance.Book, section *atlas.Section) *Precopy {
-	return &Precopy{env: e, repair: r, book: book, section: section, own: peer.Level{Key: section.Ref}, fellows: make([]fellow, len(section.Roster))}
+	return &Precopy{env: e, repair: r, book: book, section: section, own: peer.Level{Key: section.Ref}, members: make([]member, len(section.Roster))}
 }
 
 // Start says that a handover is wanted. It may be called again and again.
@@ -121,7 +123,8 @@ func (p *Precopy) Start() {
 // Started reports whether some honest member is known to want a handover.
 func (p *Precopy) Started() bool { return p != nil && p.phase != idle }
 
-// Sealed ends the copying. The throttle stays for a while, since the pause needs the lines, but members that are sealed for long must be able to mend.
+// Sealed ends the copying. The throttle stays for a while, since the pause needs the lines, but members that are sealed
+// for long must be able to repair.
 func (p *Precopy) Sealed() {
 	p.halt()
 	p.env.Set(&p.timer, leastTicks*p.tickEvery(), p.Stop)
@@ -138,8 +141,8 @@ func (p *Precopy) Stop() {
 func (p *Precopy) halt() {
 	p.phase = stopped
 	p.env.Stop(&p.timer)
-	for i := range p.fellows {
-		p.repair.Stop(p.fellows[i].copy)
+	for i := range p.members {
+		p.repair.Stop(p.members[i].copy)
 	}
 }
 
@@ -151,14 +154,14 @@ func (p *Precopy) Copying() bool {
 	if p == nil || p.phase != copying {
 		return false
 	}
-	open := p.count(func(f *fellow) bool { return f.Open || f.gone() })
+	open := p.count(func(f *member) bool { return f.Open || f.gone() })
 	return !p.own.Open || open < p.section.Roster.Quorum() && p.left() > -leastTicks*p.tickEvery()
 }
 
 // Snapshot names the leader's snapshot, and the copy that joins it to this member's ledger. The leader itself needs none.
 func (p *Precopy) Snapshot(root quorum.Hash, c *repair.Copy) {
-	if p.own.Stage == peer.Started && (p.snapshot == nil || p.mend != c) {
-		p.snapshot, p.mend, p.far, p.dirty = &root, c, false, true
+	if p.own.Stage == peer.Started && (p.snapshot == nil || p.snapshotCopy != c) {
+		p.snapshot, p.snapshotCopy, p.far, p.dirty = &root, c, false, true
 	}
 }
 
@@ -171,11 +174,11 @@ func (p *Precopy) Copied() {
 
 // Level takes a member's word.
 func (p *Precopy) Level(from quorum.PublicKey, m *peer.Level) {
-	f := &p.fellows[p.section.Roster.Seat(from)]
+	f := &p.members[p.section.Roster.Seat(from)]
 	if m.Stage >= min(f.Stage, peer.Copying) { // or else it was overtaken
 		f.Level, f.heard, f.quiet, p.dirty = *m, true, 0, true
 	}
-	if p.count(func(f *fellow) bool { return f.heard }) >= p.section.Roster.Witnesses() {
+	if p.count(func(f *member) bool { return f.heard }) >= p.section.Roster.Witnesses() {
 		p.Start()
 	}
 }
@@ -208,8 +211,8 @@ func (p *Precopy) Flush(absent quorum.Seats) (ticked bool) {
 // gather waits for a quorum's Levels. Until then the throttle rests on the leader's word, and so ends by itself:
 // a third must not be able to keep a member throttled for a handover that nobody else wants.
 func (p *Precopy) gather() {
-	heard, throttle := p.count(func(f *fellow) bool { return f.heard }), &p.book.Throttle
-	quorate, over := heard >= p.section.Roster.Quorum(), p.ticks >= patientTicks
+	heard, throttle := p.count(func(f *member) bool { return f.heard }), &p.book.Throttle
+	quorate, over := heard >= p.section.Roster.Quorum(), p.ticks >= lateTicks
 	if !throttle.Imposed() && (quorate || p.snapshot != nil && !over) {
 		throttle.Impose()
 	}
@@ -230,7 +233,7 @@ func (p *Precopy) gather() {
 		}
 		// Levels get lost. But no key is sealed before more than a third of its members have started, and they start the rest.
 		p.own.Open = p.own.Open || p.ticks-p.toldAt >= ticksPerTimeout
-	case heard >= p.section.Roster.Witnesses() && !p.mend.Running():
+	case heard >= p.section.Roster.Witnesses() && !p.snapshotCopy.Running():
 		p.announce()
 	case p.own.Open:
 	case compared && p.onlyLate():
@@ -248,10 +251,10 @@ func (p *Precopy) measure() bool {
 	if p.own.Stage != peer.Started || p.snapshot == nil || p.far {
 		return false
 	}
-	if c := p.mend; c != nil {
+	if c := p.snapshotCopy; c != nil {
 		p.far = c.Weight() > allowance.Window || !c.Running() && !c.Whole()
 	}
-	if p.far || p.mend.Running() {
+	if p.far || p.snapshotCopy.Running() {
 		return false
 	}
 	// What it has beyond the snapshot is left for the pause, and so takes up the throttle's window. The rest all will have.
@@ -267,20 +270,20 @@ func (p *Precopy) measure() bool {
 
 // compare is all that an ordinary handover needs: members that are near one snapshot are near each other.
 func (p *Precopy) compare() {
-	if due := p.ticked && p.ticks%patientTicks == 0; p.late && p.env.Loaded() && !due {
+	if due := p.ticked && p.ticks%lateTicks == 0; p.late && p.env.Loaded() && !due {
 		return
 	}
-	if p.ticks < patientTicks && p.measure() {
+	if p.ticks < lateTicks && p.measure() {
 		p.announce()
 	}
-	differs := func(f *fellow) bool {
+	differs := func(f *member) bool {
 		return f.Stage >= peer.Copying || f.Stage == peer.Near && p.own.Stage == peer.Near && f.Root != p.own.Root
 	}
 	// One member that copies makes all copy. So one that is near, and has taken little since, at first only stops waiting.
-	overdue := p.ticks >= patientTicks
-	level := p.own.Stage == peer.Near && p.book.Throttle.Used() <= outgrown && p.ticks < levelTicks
-	p.own.Open = p.own.Open || overdue && level
-	far := p.far || overdue && !level || p.count(differs) > 0
+	overdue := p.ticks >= lateTicks
+	inSync := p.own.Stage == peer.Near && p.book.Throttle.Used() <= outgrown && p.ticks < inSyncTicks
+	p.own.Open = p.own.Open || overdue && inSync
+	far := p.far || overdue && !inSync || p.count(differs) > 0
 	if far && p.onlyLate() {
 		news := !p.own.Open
 		p.own.Open, p.late = true, true
@@ -294,25 +297,25 @@ func (p *Precopy) compare() {
 		p.begin()
 		return
 	}
-	p.openIf(func(f *fellow) bool {
+	p.openIf(func(f *member) bool {
 		straggles := !f.heard && p.ticks >= stragglerTicks
 		return f.Stage == peer.Near || straggles || f.Open && p.env.Loaded()
 	})
 }
 
-// onlyLate reports whether to do without the copying. On full machines members always differ by what is on its way,
-// and for each to copy each takes far longer than for a leader to gather their reports. So it must be worth that.
+// onlyLate reports whether to do without the copying. On overloaded machines members always differ by what is on its
+// way, and for each to copy each takes far longer than for a leader to gather their reports. So it must be worth that.
 func (p *Precopy) onlyLate() bool {
-	if !p.env.Loaded() || p.mend.Weight() > heavy {
+	if !p.env.Loaded() || p.snapshotCopy.Weight() > heavy {
 		return false
 	}
-	return p.snapshot == nil || p.mend.Running() || p.excess(*p.snapshot, heavy) <= heavy
+	return p.snapshot == nil || p.snapshotCopy.Running() || p.excess(*p.snapshot, heavy) <= heavy
 }
 
 // openIf lets the member ask to close if something is true of all who are present.
-func (p *Precopy) openIf(level func(*fellow) bool) {
-	for seat := range p.fellows {
-		if !p.absent.Has(seat) && !level(&p.fellows[seat]) {
+func (p *Precopy) openIf(inSync func(*member) bool) {
+	for seat := range p.members {
+		if !p.absent.Has(seat) && !inSync(&p.members[seat]) {
 			return
 		}
 	}
@@ -328,9 +331,9 @@ func (p *Precopy) excess(base quorum.Hash, limit int64) int64 {
 	return p.repair.Weigh(own, base, limit)
 }
 
-func (p *Precopy) count(match func(*fellow) bool) (n int) {
-	for i := range p.fellows {
-		if match(&p.fellows[i]) {
+func (p *Precopy) count(match func(*member) bool) (n int) {
+	for i := range p.members {
+		if match(&p.members[i]) {
 			n++
 		}
 	}
@@ -339,7 +342,7 @@ func (p *Precopy) count(match func(*fellow) bool) (n int) {
 
 // noteOwn counts the member's own Level among the others', and returns it.
 func (p *Precopy) noteOwn() *peer.Level {
-	self := &p.fellows[p.section.Roster.Seat(p.env.Self.Key)]
+	self := &p.members[p.section.Roster.Seat(p.env.Self.Key)]
 	self.Level, self.heard, self.quiet = p.own, true, 0
 	self.Holds = slices.Clone(p.own.Holds)
 	return &self.Level
@@ -373,8 +376,8 @@ func (p *Precopy) tickEvery() time.Duration {
 
 func (p *Precopy) tick() {
 	p.ticks, p.dirty, p.ticked = p.ticks+1, true, true
-	for i := range p.fellows {
-		p.fellows[i].quiet++
+	for i := range p.members {
+		p.members[i].quiet++
 	}
 	p.env.Set(&p.timer, p.tickEvery(), p.tick)
 }

@@ -8,7 +8,8 @@ import (
 
 // A source finds out that its parcel was lost only after a timeout, and must then find its destination through the same relays.
 // The relay before a failed hop finds out within a round trip or two. So it holds on to what it gives a hop while that owes it
-// a confirmation, and routes it once more if the hop goes mute instead. Nothing is held for a hop that is mute, so only the start of an outage costs this.
+// a confirmation, and routes it once more if the hop becomes suspected instead. Nothing is held for a hop that is
+// suspected, so only the start of an outage costs this.
 
 // maxUnconfirmed bounds the bytes of the packets that are held so.
 const maxUnconfirmed = 1 << 20
@@ -19,7 +20,7 @@ type unconfirmed struct {
 	timer   env.Timer
 }
 
-// hold keeps a packet that has been handed to a hop, if that is about to confirm or go mute.
+// hold keeps a packet that has been handed to a hop, if that is about to confirm or become suspected.
 func (r *Relay) hold(f *flight, packet *peer.Packet, hop quorum.PublicKey) {
 	wait := r.leaders.Awaits(hop)
 	if f.wide || wait == 0 || r.held+packet.Size() > maxUnconfirmed {

@@ -132,7 +132,7 @@ func (r *Relay) Send(to address.Address, m peer.Message, attempt int, answered f
 	r.route(f, packet)
 }
 
-// Allow gives leave for one wide packet to an address, for a caller that has a bound of its own.
+// Allow adds budget for one wide packet to an address, for a caller that has a bound of its own.
 // A node that is lagging gets none.
 func (r *Relay) Allow(to address.Address, attempt int) {
 	r.budgetFor(r.atlas.Head(to).Prefix).Earn(r.env.Now, price(attempt))
@@ -167,7 +167,7 @@ func (r *Relay) salt() uint64 {
 	return uint64(r.env.Now.Unix()/int64(drawFor/time.Second))<<32 | uint64(r.env.Rand.Uint32())
 }
 
-// afford returns the attempt that a packet goes as, which is a first one if there is no leave for more.
+// afford returns the attempt that a packet goes as, which is a first one if there is no budget for more.
 func (r *Relay) afford(budget *load.Budget, attempt int) int {
 	attempt = min(attempt, peer.MaxAttempt)
 	if attempt == 0 || !budget.Take(r.env.Now, price(attempt)) {

@@ -217,7 +217,7 @@ func TestWhatAHopWasGivenSinceItWasAskedGoesAnotherWayUnlessItConfirms(t *testin
 	b.take(3, 1)
 	unconfirmed := b.detours(time.Second / 4)
 	if b.take(3, 1); confirmed != 0 || unconfirmed != 3 || b.detours(2*time.Second) != 0 {
-		t.Errorf("%d packets went again though confirmed, and %d of 3 that were not, or some after the hop was known to be mute", confirmed, unconfirmed)
+		t.Errorf("%d packets went again though confirmed, and %d of 3 that were not, or some after the hop was known to be suspected", confirmed, unconfirmed)
 	}
 }
 

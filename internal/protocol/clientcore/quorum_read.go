@@ -17,13 +17,13 @@ import (
 // So the first is the nearest, and any further ones are drawn at random, which liars cannot arrange to be.
 
 const (
-	// If the words are not enough, a canvass asks again after soonestCanvass, and then half as often each time.
-	soonestCanvass, latestCanvass = 50 * time.Millisecond, 2 * time.Second
-	// Once the pause is longer than lateCanvass, some members may be behind.
-	lateCanvass = 300 * time.Millisecond
+	// If the words are not enough, a quorum read asks again after leastReadPause, and then half as often each time.
+	leastReadPause, mostReadPause = 50 * time.Millisecond, 2 * time.Second
+	// Once the pause is longer than againPause, some members may be behind.
+	againPause = 300 * time.Millisecond
 	// A call is not given up for being slow, since its answer is the nearest to being done. It lasts
-	// for canvassTime, or after renewCanvass until all the other members have been called too.
-	renewCanvass, canvassTime = 15 * time.Second, 2 * time.Minute
+	// for questionTimeout, or after questionRenewal until all the other members have been called too.
+	questionRenewal, questionTimeout = 15 * time.Second, 2 * time.Minute
 	// At most maxRounds questions wait for an answer at once, and the others take turns.
 	maxRounds = 64
 )
@@ -50,8 +50,8 @@ func (m *Machine) admitRounds() {
 // Any quorum of those shares an honest member with any other, and all that went before the key is in its root.
 type tally func(from quorum.PublicKey, answer *call.Word) (enough bool)
 
-// canvass asks the members a question, again and again. It starts a new tally under each key.
-type canvass struct {
+// quorumRead asks the members a question, again and again. It starts a new tally under each key.
+type quorumRead struct {
 	m        *Machine
 	identity *Identity
 	scope    scope
@@ -60,7 +60,7 @@ type canvass struct {
 	tally    tally
 	heard    *hearing // also the words that came along with those which were enough
 	then     func()
-	outdated func() // unless nil, it ends the canvass if a member refuses the question's device
+	outdated func() // unless nil, it ends the quorum read if a member refuses the question's device
 
 	pause  time.Duration
 	placed bool        // among the rounds, which it is until an answer comes
@@ -78,22 +78,22 @@ type asking struct {
 	near  bool // its member was chosen for being so
 }
 
-// canvass goes on once a tally is satisfied, unless sc ends first.
-func (m *Machine) canvass(sc *scope, id *Identity, question call.Question, newTally func(quorum.Roster) tally, then func()) *canvass {
+// quorumRead goes on once a tally is satisfied, unless sc ends first.
+func (m *Machine) quorumRead(sc *scope, id *Identity, question call.Question, newTally func(quorum.Roster) tally, then func()) *quorumRead {
 	question.Asker, question.Nonce = id.Secret.Public(), m.rand.Uint64()
-	c := &canvass{
+	c := &quorumRead{
 		m: m, identity: id, scope: scope{parent: sc}, question: question, newTally: newTally, then: then,
-		pause: soonestCanvass, open: map[*member]*asking{},
+		pause: leastReadPause, open: map[*member]*asking{},
 	}
 	c.round()
 	return c
 }
 
-func (c *canvass) round() {
+func (c *quorumRead) round() {
 	m := c.m
 	m.section.whenReady(&c.scope, func(err error) {
 		if err != nil {
-			c.rest(0)
+			c.retryAfter(0)
 			return
 		}
 		m.rounds.waiting = append(m.rounds.waiting, waiter{scope: &c.scope, then: func(error) {
@@ -105,7 +105,7 @@ func (c *canvass) round() {
 }
 
 // leave gives up its place.
-func (c *canvass) leave() {
+func (c *quorumRead) leave() {
 	if c.m.timers.Stop(&c.alarm); c.placed {
 		c.placed = false
 		c.m.rounds.open--
@@ -113,23 +113,23 @@ func (c *canvass) leave() {
 	}
 }
 
-// rest plans the next round. The pause is as long as the last answer took, so a slow section is asked more rarely.
-// But a useless answer puts the next call off little further than silence would have.
-func (c *canvass) rest(took time.Duration) {
+// retryAfter plans the next round. The pause is as long as the last answer took, so a slow section is asked more
+// rarely. But a useless answer puts the next call off little further than silence would have.
+func (c *quorumRead) retryAfter(took time.Duration) {
 	if c.leave(); c.scope.over() {
 		return
 	}
 	wait := max(c.pause, min(took, laterWait-c.m.now.Sub(c.latest)))
-	if c.pause == latestCanvass {
+	if c.pause == mostReadPause {
 		wait = max(wait, min(c.m.section.busyFor(), leastWait))
 		c.m.section.refreshSoon() // the section may have moved on
 	}
 	c.m.set(new(timer.Timer), &c.scope, c.m.jitter(wait), c.round)
-	c.pause = min(2*c.pause, latestCanvass)
+	c.pause = min(2*c.pause, mostReadPause)
 }
 
 // overdue calls two more members, or one if over a third have open calls, since one of those is honest.
-func (c *canvass) overdue() {
+func (c *quorumRead) overdue() {
 	switch c.late++; {
 	case c.scope.over():
 		c.leave()
@@ -144,17 +144,17 @@ func (c *canvass) overdue() {
 }
 
 // call puts the question to so many further members.
-func (c *canvass) call(count int) {
+func (c *quorumRead) call(count int) {
 	m, key := c.m, c.m.section.key
 	first := c.question.Key != key.Ref
 	if first {
 		c.question.Key, c.tally = key.Ref, c.newTally(key.Roster)
 		c.heard = &hearing{key.Roster, map[quorum.PublicKey]*call.Word{}}
-		c.pause, c.late, c.called = soonestCanvass, 0, nil
+		c.pause, c.late, c.called = leastReadPause, 0, nil
 	}
-	c.question.Again, c.latest = c.pause > lateCanvass, m.now
+	c.question.Again, c.latest = c.pause > againPause, m.now
 	request := call.Marks{Question: c.question, Signature: m.network.Sign(c.identity.Secret, c.question.Digest(m.network))}
-	patience := min(answerTime*time.Duration(1+c.late), laterWait)
+	timeout := min(answerTime*time.Duration(1+c.late), laterWait)
 	for range count {
 		to := m.section.best(func(m *member) bool { return slices.Contains(c.called, m) })
 		if !first || to == nil {
@@ -165,17 +165,18 @@ func (c *canvass) call(count int) {
 		}
 		first = false
 	}
-	m.set(&c.alarm, nil, patience, c.overdue)
+	m.set(&c.alarm, nil, timeout, c.overdue)
 }
 
-// draw picks a member, if any is due. All have a turn before any has another, the benched last, and they then keep that order.
-// Even one with an open call has, once that is old: it may have lost power unnoticed, while liars keep answering.
-func (c *canvass) draw() *member {
+// draw picks a member, if any is due. All have a turn before any has another, the demoted last, and they then keep that
+// order. Even one with an open call has, once that is old: it may have lost power unnoticed, while liars keep
+// answering.
+func (c *quorumRead) draw() *member {
 	due := slices.DeleteFunc(slices.Clone(c.m.section.members), func(m *member) bool {
-		return c.open[m] != nil && c.m.now.Sub(c.open[m].since) < renewCanvass
+		return c.open[m] != nil && c.m.now.Sub(c.open[m].since) < questionRenewal
 	})
 	fresh := slices.DeleteFunc(slices.Clone(due), func(m *member) bool { return slices.Contains(c.called, m) })
-	sound := slices.DeleteFunc(slices.Clone(fresh), func(m *member) bool { return m.benched(c.m.now) })
+	sound := slices.DeleteFunc(slices.Clone(fresh), func(m *member) bool { return m.demoted(c.m.now) })
 	for _, some := range [][]*member{sound, fresh} {
 		if len(some) > 0 {
 			return some[c.m.rand.IntN(len(some))]
@@ -187,14 +188,14 @@ func (c *canvass) draw() *member {
 	return nil
 }
 
-func (c *canvass) ask(request call.Marks, roster quorum.Roster, to *member, near bool) {
+func (c *quorumRead) ask(request call.Marks, roster quorum.Roster, to *member, near bool) {
 	m := c.m
 	if old := c.open[to]; old != nil {
 		m.end(&old.scope)
 	}
 	a := &asking{scope: scope{parent: &c.scope}, since: m.now, near: near}
 	c.open[to], c.called = a, append(slices.DeleteFunc(c.called, func(m *member) bool { return m == to }), to)
-	ask(m, &a.scope, to, request, canvassTime, func(marked call.Marked, err error) {
+	ask(m, &a.scope, to, request, questionTimeout, func(marked call.Marked, err error) {
 		delete(c.open, to)
 		took := m.now.Sub(a.since)
 		switch {
@@ -213,13 +214,13 @@ func (c *canvass) ask(request call.Marks, roster quorum.Roster, to *member, near
 			return
 		}
 		if c.placed {
-			c.rest(took)
+			c.retryAfter(took)
 		}
 	})
 }
 
 // count gives the tally each member's word that is signed, and reports whether that has had enough.
-func (c *canvass) count(request *call.Marks, roster quorum.Roster, via *member, marked *call.Marked) bool {
+func (c *quorumRead) count(request *call.Marks, roster quorum.Roster, via *member, marked *call.Marked) bool {
 	m, asked := c.m, request.Asked(c.m.network)
 	var signed []quorum.Signed
 	var words []*call.Word
@@ -235,7 +236,7 @@ func (c *canvass) count(request *call.Marks, roster quorum.Roster, via *member, 
 		}
 	}
 	if !m.network.AllSigned(signed) { // an honest member passes on none that it has not checked
-		m.section.bench(via, errForgedWord)
+		m.section.demote(via, errForgedWord)
 		return false
 	}
 	for i, word := range words {
@@ -253,7 +254,8 @@ func (c *canvass) count(request *call.Marks, roster quorum.Roster, via *member, 
 		}
 	}
 	if len(ahead) > 0 { // one is asked to prove that, since others might keep the key back
-		from, fetching := ahead[m.rand.IntN(len(ahead))], &asking{since: m.now.Add(canvassTime)} // a long chain may take its time
+		// A long chain may take its time.
+		from, fetching := ahead[m.rand.IntN(len(ahead))], &asking{since: m.now.Add(questionTimeout)}
 		c.open[from] = fetching
 		m.trust.fetch(&c.scope, from, m.trust.home, new(Cost), func(error) {
 			if c.open[from] == fetching {
@@ -266,11 +268,11 @@ func (c *canvass) count(request *call.Marks, roster quorum.Roster, via *member, 
 
 var errForgedWord = fmt.Errorf("%w: it has passed on a word that its member did not sign", chain.ErrInvalid)
 
-// finish ends a canvass. If a member has served promptly while nearer ones were silent, those were at fault.
-func (c *canvass) finish(server *member, took time.Duration) {
+// finish ends a quorum read. If a member has served promptly while nearer ones were silent, those were at fault.
+func (c *quorumRead) finish(server *member, took time.Duration) {
 	for _, m := range c.called[:max(slices.Index(c.called, server), 0)] {
 		if a := c.open[m]; a != nil && a.near && c.late > 0 && took < answerTime {
-			c.m.section.bench(m, errMute)
+			c.m.section.demote(m, errSilent)
 		}
 	}
 	c.m.end(&c.scope)
