@@ -61,7 +61,7 @@ func (c *Client) census(ctx context.Context, a address.Address) (head chain.Trus
 		var proved call.Proved
 		head, proved, err = c.catchUp(ctx, member, a) // the key may have changed, or the member that was asked first may have kept that back
 		if census, moves = proved.Census, proved.Moves; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
-			return errors.New("it gave no census of the newest key")
+			return errors.New("it gave no list of the section's present members")
 		}
 		return err
 	})

@@ -19,7 +19,8 @@ import (
 	"github.com/lanternet/lanternet/internal/textfile"
 )
 
-const checkpointHelp = `Revive sections that were stopped for longer than a key's lifetime.
+const checkpointHelp = `Choose the real branch of a disputed section, or revive one whose key has expired.
+For sections that have only stopped, try "lanternet rescue" first.
 
 Run this on an anchor's machine once the nodes are back. It asks each --node for
 the renewal that its section has agreed on, shows it to you, signs it with the
@@ -52,7 +53,7 @@ type checkpointResult struct {
 func (a *app) checkpointCommand() *cobra.Command {
 	c := &checkpointRun{app: a}
 	cmd := &cobra.Command{
-		Use: "checkpoint", Short: "Revive sections whose keys have expired", Long: checkpointHelp, Args: cobra.NoArgs,
+		Use: "checkpoint", Short: "Choose a section's real branch", Long: checkpointHelp, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return c.run(cmd.Context()) },
 	}
 	dirFlag(cmd, &c.dir)
@@ -65,7 +66,7 @@ func (a *app) checkpointCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&c.yes, "yes", false, "sign without asking")
 	// This revives a section whose last key too few remember, a gain that has no figure. It is off because one node's word then decides.
 	// Turn it on only if an expired section's members hold different keys, and its disks were restored. See journal/bugs/SY3.md.
-	cmd.Flags().BoolVar(&c.few, "few", false, "sign a named node's present key also if its fellows are only behind it")
+	cmd.Flags().BoolVar(&c.few, "few", false, "sign a named node's present key even if its peers lag behind it")
 	return cmd
 }
 

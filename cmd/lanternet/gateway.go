@@ -60,7 +60,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	f.StringVar(&g.othersFile, "others", "", "`file` of further identities to act for: a name and a token on each line")
 	// A webhook spares the program a connection that it must keep open; no gain was measured. It is off because it needs a URL, and letters are
 	// acknowledged once that has answered. Turn it on for a program that serves HTTP. See journal/gateway.md.
-	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each letter to, until it answers with success")
+	f.StringVar(&g.webhook, "webhook", "", "`URL` to post each message to, until it answers with success")
 	f.StringVar(&g.secretFile, "webhook-secret-file", "", "`file` with the whsec_ secret that signs the webhook's calls")
 	// N workers take up to N times as many letters a second. It is 1 because a webhook may rely on one call at a time.
 	// Raise it for any that does not. See journal/gateway-services.md.

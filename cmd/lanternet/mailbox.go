@@ -18,9 +18,9 @@ import (
 const mailboxHelp = `Show whose mail is waiting for an identity, and deal with it without downloading
 it. The identity is "me" by default. All of this holds for all its devices.
 
-A blocked sender is told that the mailbox is full. An allowed one has room even
-while a flood has crowded the section, which then takes mail only from those who
-have written before or are allowed. Either rule holds until --reset.`
+A blocked sender is told that the mailbox is full, though its next few messages may
+still arrive. An allowed sender has room even when a flood has filled the section,
+which then refuses unknown senders. Either rule holds until --reset.`
 
 type mailboxRun struct {
 	*home

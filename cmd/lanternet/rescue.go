@@ -33,8 +33,8 @@ same command there. Each run surveys the network for itself. The run that comple
 the order hands it out, and the sections recover by themselves. An order counts for
 twice a key's lifetime from its drafting.
 
-To sign is to give your word that the absent members have stopped, and are not only
-cut off from you. If that is wrong, a section's key may fork, and mail with receipts
+Sign only if you know that the absent members have stopped, and are not just
+cut off from you. If you are wrong, a section's key may fork, and mail with receipts
 may be lost.`
 
 type rescueRun struct {

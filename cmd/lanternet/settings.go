@@ -76,7 +76,7 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.tlsCert, "tls-cert", "", "certificate `file` with which to serve the API over TLS")
 	f.StringVar(&s.tlsKey, "tls-key", "", "key `file` of that certificate")
 	f.StringVar(&s.admin, "admin", "127.0.0.1:"+adminPort, "loopback `address` for metrics and health, or \"off\"")
-	f.StringArrayVar(&s.seeds, "seed", nil, "a node to knock at besides the anchors, as `key@host:port`; may be repeated")
+	f.StringArrayVar(&s.seeds, "seed", nil, "a node to join through, besides the anchors, as `key@host:port`; may be repeated")
 	f.StringVar(&s.disk, "disk", "", "`size` of all stored mail, such as 20GB (default 8GiB)")
 	f.StringVar(&s.mailbox, "mailbox", "", "`size` of a mailbox from which its senders are held to their shares (default 256MiB)")
 	// A limit spares a metered line. It is off because the node then turns senders away, so turn it on only where traffic is paid for. No gain was

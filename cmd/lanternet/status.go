@@ -62,8 +62,8 @@ type statusReport struct {
 func (a *app) statusCommand() *cobra.Command {
 	var url string
 	cmd := &cobra.Command{
-		Use: "status", Short: "Say how a node is", Args: cobra.NoArgs,
-		Long: "Say how a node is. The exit code is 0 if it is ready, 7 if it is not, and 6 if it does not answer.",
+		Use: "status", Short: "Show a node's state", Args: cobra.NoArgs,
+		Long: "Show a node's state. The exit code is 0 if it is ready, 7 if it is not, and 6 if it does not answer.",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), askTimeout)
 			defer cancel()

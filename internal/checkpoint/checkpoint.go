@@ -99,7 +99,7 @@ func (r Reports) agreed(trusted []string, few bool) ([]*Draft, error) {
 		if len(later) == 0 {
 			keys = append(keys, *view.Renewal)
 		} else if !slices.ContainsFunc(later, views.hold) {
-			return nil, fmt.Errorf("a node reports the renewal %v, but its fellows have moved on to %v", view.Renewal, later[0])
+			return nil, fmt.Errorf("a node reports the renewal %v, but its peers have moved on to %v", view.Renewal, later[0])
 		}
 	}
 	slices.SortStableFunc(keys, inTreeOrder)

@@ -174,7 +174,7 @@ func (c *confirmer) confirm(letter *client.Letter) error {
 	}
 	_, err = sender.Confirm(expired(errBacklog), *letter)
 	if errors.Is(err, errBacklog) || errors.Is(err, mail.ErrMailboxFull) || errors.Is(err, client.ErrIdentity) {
-		c.config.Log.Warn("a letter is not confirmed", "id", letter.ID(), "from", letter.From, "reason", err)
+		c.config.Log.Warn("a message is not confirmed", "id", letter.ID(), "from", letter.From, "reason", err)
 		return nil
 	}
 	return err

@@ -63,7 +63,7 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 				return taken, err
 			}
 			g.metrics.failed.Inc()
-			g.log.Warn("the program did not take a letter", "id", letter.Position.Hash, "from", letter.From, "reason", err)
+			g.log.Warn("the program did not take a message", "id", letter.Position.Hash, "from", letter.From, "reason", err)
 			return false, nil
 		})
 	})
@@ -138,7 +138,7 @@ func (b *backlog) sift(ctx context.Context, lines []*line) {
 	}
 	b.held.Sub(float64(count))
 	if count > 0 {
-		b.log.Warn("letters that the program did not take have been discarded or acknowledged elsewhere, and are offered no more", "count", count)
+		b.log.Warn("messages that the program did not take were discarded or acknowledged elsewhere", "count", count)
 	} else {
 		b.log.Warn("the gateway reads no more mail until the program takes some, or its senders are blocked")
 	}

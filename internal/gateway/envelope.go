@@ -32,7 +32,7 @@ func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 	}
 	e = &mail.Envelope{Type: query.Get("type"), Name: query.Get("name")}
 	if query.Has("answers") && e.Answers.UnmarshalText([]byte(query.Get("answers"))) != nil {
-		return nil, badRequest("answers is not the ID of a letter, which has 64 hexadecimal digits")
+		return nil, badRequest("answers is not the ID of a message, which has 64 hexadecimal digits")
 	}
 	if query.Has("deadline") && e.Deadline.UnmarshalText([]byte(query.Get("deadline"))) != nil {
 		const text = "deadline is %q, and not a time such as 2027-01-08T17:00:00Z; in a URL, write + as %%2B"

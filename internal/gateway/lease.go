@@ -25,7 +25,7 @@ const (
 
 var (
 	errLeaseEnded = errors.New("its lease has ended")
-	errNoLease    = problem{errors.New("no such lease: if its letter was not taken, it comes again"), http.StatusNotFound}
+	errNoLease    = problem{errors.New("no such lease: if its message was not taken, it comes again"), http.StatusNotFound}
 )
 
 // lease is one letter that is with one worker. Its fate is decided in one place, lessor.lend.

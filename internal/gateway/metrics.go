@@ -30,13 +30,13 @@ func newMetrics() *metrics {
 			Name: "pending_messages", Help: "Signed messages that have no outcome yet.",
 		}),
 		held: own.NewGauge(prometheus.GaugeOpts{
-			Name: "held_letters", Help: "Letters that the gateway has read, and the program has yet to take.",
+			Name: "held_letters", Help: "Messages that the gateway has read, and the program has yet to take.",
 		}),
 		taken: own.NewCounter(prometheus.CounterOpts{
-			Name: "taken_letters_total", Help: "Letters that the program has taken.",
+			Name: "taken_letters_total", Help: "Messages that the program has taken.",
 		}),
 		failed: own.NewCounter(prometheus.CounterOpts{
-			Name: "failed_offers_total", Help: "Times that the program was offered a letter, and did not take it.",
+			Name: "failed_offers_total", Help: "Times that the program was offered a message, and did not take it.",
 		}),
 	}
 }

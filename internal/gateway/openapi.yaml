@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Sends and reads as the identity whose token a call has.
-    The gateway verifies every receipt and every letter itself, and trusts no node.
+    The gateway verifies every receipt and every message itself, and trusts no node.
     Any call may also answer 400 (it has a parameter or a body that it does not take, or two values for one parameter or
     header), 401 (the token is wrong), 403 (there is no token, and the host is not loopback or the caller is a web page) or 500.
   license: {name: Apache-2.0, identifier: Apache-2.0}
@@ -69,8 +69,8 @@ paths:
         - $ref: "#/components/parameters/wait"
         - {name: type, in: query, description: The content's media type., schema: {type: string, maxLength: 255}}
         - {name: name, in: query, description: The content's file name., schema: {type: string, maxLength: 255}}
-        - {name: answers, in: query, description: The letter that this answers., schema: {$ref: "#/components/schemas/Hash"}}
-        - {name: deadline, in: query, description: When the letter lapses., schema: {type: string, format: date-time}}
+        - {name: answers, in: query, description: The message that this answers., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: deadline, in: query, description: When the message lapses., schema: {type: string, format: date-time}}
         - {name: confirm, in: query, description: Asks for the recipient's confirmation., schema: {type: boolean}}
       requestBody:
         description: >-
@@ -93,7 +93,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody:
-        description: Up to 16 MiB. Each message has up to 65,484 bytes, and its fields mean what they do in a single POST.
+        description: Up to 16 MiB. Each message has up to 65,484 bytes, and its fields mean what they do in a single POST. If one gets 429, so do the new ones after it to that recipient.
         content:
           application/json:
             schema:
@@ -203,27 +203,27 @@ paths:
       summary: Read mail, as server-sent events.
       description: >-
         Each connection gets all unacknowledged mail, each sender's in order, and then mail as it arrives.
-        No more comes while 256 letters are unacknowledged. An event's data is a Letter, on one line.
+        No more comes while 256 messages are unacknowledged. An event's data is a Letter, on one line.
       responses:
         "200": {description: The events., content: {text/event-stream: {}}}
         "409": {$ref: "#/components/responses/Error", description: "The mail goes to a webhook or out on leases, or the gateway is not among the identity's devices."}
   /v1/mail/{id}:
     delete:
       operationId: acknowledge
-      summary: Acknowledge a letter, and those before it in its stream. The network then drops them.
+      summary: Acknowledge a message, and those before it in its stream. The network then drops them.
       parameters:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
         - $ref: "#/components/parameters/wait"
       responses:
-        "202": {description: "The gateway has saved the acknowledgement, but no quorum is known to have it yet. The letter comes again only if the gateway's state is put back or lost first. Go on, or call again to wait for a 204."}
-        "204": {description: "A quorum has the acknowledgement, and the letter will not come again. One that was salvaged or `unchecked` gets this at once, and may."}
+        "202": {description: "The gateway has saved the acknowledgement, but no quorum is known to have it yet. The message comes again only if the gateway's state is put back or lost first. Go on, or call again to wait for a 204."}
+        "204": {description: "A quorum has the acknowledgement, and the message will not come again. One that was salvaged or `unchecked` gets this at once, and may."}
         "400": {$ref: "#/components/responses/Error", description: The ID or the wait is malformed.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
         "409": {$ref: "#/components/responses/Error", description: "The gateway has been removed from the identity's devices."}
   /v1/leases:
     post:
       operationId: lease
-      summary: Borrow the next letter of up to `max` senders. Nobody gets their other letters meanwhile.
+      summary: Borrow the next message of up to `max` senders. Nobody gets their other messages meanwhile.
       parameters:
         - {name: max, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
         - {name: for, in: query, description: Seconds., schema: {type: integer, minimum: 1, maximum: 3600, default: 30}}
@@ -245,7 +245,7 @@ paths:
       - {name: lease, in: path, required: true, schema: {type: string}}
     put:
       operationId: renew
-      summary: Make a lease end so many seconds from now. With 0 the letter is given back.
+      summary: Make a lease end so many seconds from now. With 0 the message is given back.
       parameters:
         - {name: for, in: query, schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
       responses:
@@ -253,10 +253,10 @@ paths:
         "404": {$ref: "#/components/responses/Error", description: The lease has ended.}
     delete:
       operationId: finish
-      summary: Take the letter, as a webhook does by a 2xx.
+      summary: Take the message, as a webhook does by a 2xx.
       responses:
         "204": {description: The gateway has saved the acknowledgement.}
-        "404": {$ref: "#/components/responses/Error", description: "The lease has ended. If its letter was not taken, it comes again."}
+        "404": {$ref: "#/components/responses/Error", description: "The lease has ended. If its message was not taken, it comes again."}
   /v1/senders:
     get:
       operationId: senders
@@ -308,17 +308,17 @@ webhooks:
   letter:
     post:
       operationId: letter
-      summary: A letter, for a gateway that was started with --webhook.
-      description: Up to --workers letters come at a time, each from another sender. Each is repeated until it is taken, and holds up only its own sender's later ones.
+      summary: A message, for a gateway that was started with --webhook.
+      description: Up to --workers messages come at a time, each from another sender. Each is repeated until it is taken, and holds up only its own sender's later ones.
       parameters:
-        - {name: Idempotency-Key, in: header, required: true, description: The letter's ID., schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: Idempotency-Key, in: header, required: true, description: The message's ID., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: webhook-id, in: header, required: true, description: The same., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: webhook-timestamp, in: header, required: true, description: This call's Unix time., schema: {type: integer}}
         - {name: webhook-signature, in: header, description: "By Standard Webhooks, if there is a secret.", schema: {type: string}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Letter"}}}
       responses:
-        2XX: {description: "The letter is taken, and the gateway acknowledges it."}
+        2XX: {description: "The message is taken, and the gateway acknowledges it."}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -384,27 +384,27 @@ components:
       type: object
       required: [id, from, proof, stream, number, encrypted, payload]
       properties:
-        id: {$ref: "#/components/schemas/Hash", description: "The same each time that this letter comes, and no other's."}
+        id: {$ref: "#/components/schemas/Hash", description: "The same each time that this message comes, and no other's."}
         from: {$ref: "#/components/schemas/Identity"}
         proof:
           enum: [section, sender]
           description: >-
             It is "section" unless the gateway runs with --salvage and the section has lost its quorum. With "sender", only the
-            sender's signature proves the letter, and taking it does not let the network drop it. It comes again, with the same id,
+            sender's signature proves the message, and taking it does not let the network drop it. It comes again, with the same id,
             after a restart and once the section is back.
         stream: {type: string, description: "Tells apart a sender's streams. It opens a new one whenever it starts."}
         number: {type: integer, description: Counts from 1 in each stream.}
-        missed: {type: integer, description: "How many more of its sender's letters, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
+        missed: {type: integer, description: "How many more of its sender's messages, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
-        type: {type: string, description: "This and the next six are the sender's word, and left out if not given."}
+        type: {type: string, description: "This and the next six are as the sender states them, and left out if not given."}
         name: {type: string, description: "Any text, and so not safe as a path."}
         sent: {type: string, format: date-time}
         answers: {$ref: "#/components/schemas/Hash"}
         deadline: {type: string, format: date-time}
-        confirm: {type: boolean, description: The gateway signs a confirmation once the letter is taken.}
+        confirm: {type: boolean, description: The gateway signs a confirmation once the message is taken.}
         size: {type: integer}
-        lapsed: {type: boolean, description: "The deadline has passed. Take the letter, but do not act on it."}
+        lapsed: {type: boolean, description: "The deadline has passed. Take the message, but do not act on it."}
         incomplete: {type: boolean, description: "A file without its payload, since its start was discarded or never sent."}
-        confirmed: {type: string, format: date-time, description: The letter is the verified confirmation of the one that it answers.}
+        confirmed: {type: string, format: date-time, description: The message is the verified confirmation of the one that it answers.}
         payload: {type: string, contentEncoding: base64}
         text: {type: string, description: "The payload again, if it is UTF-8, not empty, and came in one message."}

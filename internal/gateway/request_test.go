@@ -43,7 +43,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		{"POST", send + "," + g.Identity().String(), "", nil, 400, "to: "},
 		{"POST", send + "&wait=1", "", nil, 400, "parameter wait is given more than once"},
 		{"POST", send + "&ttl=60", "", nil, 400, `no parameter \"ttl\": it takes to, wait, type`},
-		{"POST", send + "&answers=17", "", nil, 400, "not the ID of a letter"},
+		{"POST", send + "&answers=17", "", nil, 400, "not the ID of a message"},
 		{"POST", send + "&deadline=5m", "", nil, 400, "not a time"},
 		{"POST", send + "&deadline=2030-01-01T00:00:00+00:00", "", nil, 400, "write + as %2B"},
 		{"POST", send + "&confirm=", "", nil, 400, "neither true nor false"},
@@ -66,7 +66,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		{"GET", "/v1/mail?from=" + bob.String(), "", nil, 400, "it takes none"},
 		{"GET", "/v1/messages/a?timeout=1", "", nil, 400, "it takes wait"},
 		{"PUT", "/v1/senders/" + bob.String() + "/block", `{"for": "1h"}`, nil, 400, "takes no body"},
-		{"DELETE", "/v1/mail/1,2", "", nil, 400, "ID of one letter"},
+		{"DELETE", "/v1/mail/1,2", "", nil, 400, "ID of one message"},
 	} {
 		headers := append([]string{"Idempotency-Key", "a"}, c.headers...)
 		got := g.call(c.method, "http://localhost"+c.target, c.body, headers...)

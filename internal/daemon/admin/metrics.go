@@ -95,10 +95,10 @@ func (out sink) counters(c *call.Counters) {
 	out.counter("rounds", "Quorum rounds that this node coordinated.", c.Rounds)
 	out.counter("joint_rounds", "Those that ended in one joint signature.", c.JointRounds)
 	out.counter("hedges", "Those that had to ask further members.", c.Hedges)
-	out.counter("relayed", "Parcels passed on towards another section.", c.Relayed)
+	out.counter("relayed", "Delivery attempts relayed towards another section.", c.Relayed)
 	out.counter("forwarded", "Clients' calls passed to the section's leader.", c.Forwarded)
 	out.counter("deferred", "Clients' calls that were told to wait.", c.Deferred)
-	out.counter("leaders_passed_over", "Times that this node passed over a leader.", c.LeadersPassedOver)
+	out.counter("leaders_passed_over", "Times that this node demoted a leader.", c.LeadersPassedOver)
 	out.counter("retries", "Deliveries tried again.", c.Retries)
 	out.counter("takeovers", "Deliveries taken over from a quiet member.", c.Takeovers)
 	out.counter("proofs", "Proofs received that were not empty.", c.Proofs)
@@ -108,7 +108,7 @@ func (out sink) counters(c *call.Counters) {
 	out.counter("handovers", "Changes of the section's key.", c.Handovers)
 	out.counter("splits", "Splits of the node's section.", c.Splits)
 	out.counter("merges", "Merges of the node's section.", c.Merges)
-	out.counter("rejected", "Invalid things from peers.", c.Rejected)
+	out.counter("rejected", "Invalid data from peers.", c.Rejected)
 	out.counter("rivals", "Prefixes whose accepted key a refused branch has stepped over.", c.Rivals)
 }
 

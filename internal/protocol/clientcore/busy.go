@@ -31,7 +31,7 @@ func (s *section) takeBusy(from *member, word *mail.Busy) error {
 		return nil
 	}
 	if err := word.Verify(s.m.network, head.Roster); err != nil {
-		return s.m.judge(from, fmt.Errorf("%w: the word that the section is busy: %w", chain.ErrInvalid, err))
+		return s.m.judge(from, fmt.Errorf("%w: the statement that the section is overloaded: %w", chain.ErrInvalid, err))
 	}
 	s.busyPeriod, s.busyUntil = word.Period, timer.Later(s.busyUntil, s.m.now.Add(left))
 	return nil

@@ -266,7 +266,7 @@ func (c *quorumRead) count(request *call.Marks, roster quorum.Roster, via *membe
 	return false
 }
 
-var errForgedWord = fmt.Errorf("%w: it has passed on a word that its member did not sign", chain.ErrInvalid)
+var errForgedWord = fmt.Errorf("%w: it has passed on a statement that its member did not sign", chain.ErrInvalid)
 
 // finish ends a quorum read. If a member has served promptly while nearer ones were silent, those were at fault.
 func (c *quorumRead) finish(server *member, took time.Duration) {

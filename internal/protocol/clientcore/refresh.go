@@ -159,7 +159,7 @@ func (r *race) fetched(from *member, err error) {
 			r.failure = fmt.Errorf("%s: %w", from.API, err)
 		}
 	case !r.s.current():
-		r.failure = fmt.Errorf("%s: it gave no census of the newest key", from.API)
+		r.failure = fmt.Errorf("%s: it gave no list of the section's present members", from.API)
 	default:
 		r.finish(nil)
 		return

@@ -229,7 +229,7 @@ func (s *Stream) verify(sc *scope, c *claim, then func(*verified, error)) {
 	case c.box == mail.Inbox && a.Position.Number <= s.delivered.Number:
 		then(nil, nil)
 	case c.recount != nil && !c.recount.leadsTo(m.network, a):
-		settle(fmt.Errorf("%w: the recount does not lead to its receipt", chain.ErrInvalid))
+		settle(fmt.Errorf("%w: the stream's hashes do not lead to its receipt", chain.ErrInvalid))
 	case c.box == mail.Inbox && c.ahead.running():
 		c.ahead.waiters = append(c.ahead.waiters, waiter{scope: sc, then: prove})
 	default:

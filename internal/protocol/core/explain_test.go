@@ -34,11 +34,11 @@ func TestAMemberSaysWhereAMessageWaits(t *testing.T) {
 		{losing[*peer.Forward], moment, follower, call.Forwarded, "not answered"},
 		{losing[*peer.Forward], moment, leader, call.Absent, "no such message"},
 		{losing[*peer.Propose], moment, leader, call.Certifying, "round"},
-		{losing[*peer.Greeting], moment, leader, call.Relayed, "no node has greeted"},
+		{losing[*peer.Greeting], moment, leader, call.Relayed, "which has not answered yet"},
 		{losing[*peer.Receipt], moment, leader, call.Greeted, "owes the receipt"},
-		{losing[*peer.Receipt], moment, follower, call.Held, "offers: 0"},
-		{losing[*peer.Receipt], 1500 * time.Millisecond, leader, call.Overdue, "offers: "},
-		{losing[*peer.Receipt], 20 * time.Second, leader, call.Overdue, "offers: 8 or more"},
+		{losing[*peer.Receipt], moment, follower, call.Held, "retries: 0"},
+		{losing[*peer.Receipt], 1500 * time.Millisecond, leader, call.Overdue, "retries: "},
+		{losing[*peer.Receipt], 20 * time.Second, leader, call.Overdue, "retries: 8 or more"},
 		{nil, moment, follower, call.Receipted, "receipt"},
 	} {
 		w := newNetwork(t, 1).warm()

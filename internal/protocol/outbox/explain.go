@@ -81,7 +81,7 @@ func (o *Outbox) explainErrand(e *errand, number uint64) (x call.Explanation) {
 	_, serving := o.Atlas.Serving()
 	switch section := o.destination(e); {
 	case e.state == watched && e.rounds == 0:
-		x = explanation(call.Held, "it is in the outbox and left to its coordinator, but this member offers it in its turn (offers: %s)", e.offers())
+		x = explanation(call.Held, "it is in the outbox and another member sends it; this one stands by (retries: %s)", e.offers())
 		if !o.Leaders.Leads() {
 			x.Leader = o.Leaders.Leader().Key
 		}
@@ -92,11 +92,11 @@ func (o *Outbox) explainErrand(e *errand, number uint64) (x call.Explanation) {
 	case !certified:
 		x = explanation(call.Certifying, "it awaits the round in which the section accepts it")
 	case e.state != carried:
-		x = explanation(call.Overdue, "it is accepted and overdue, and is offered to one member of section %v after another (offers: %s)", section, e.offers())
+		x = explanation(call.Overdue, "it is accepted and overdue, and is retransmitted to the members of section %v in turn (retries: %s)", section, e.offers())
 	case greeted:
 		x = explanation(call.Greeted, "it is accepted, and node %.8s of section %v has been sent its certificate and owes the receipt", greeter, section)
 	default:
-		x = explanation(call.Relayed, "it is accepted, and relayed towards section %v, from which no node has greeted this one yet", section)
+		x = explanation(call.Relayed, "it is accepted, and relayed towards section %v, which has not answered yet", section)
 	}
 	x.Text += fmt.Sprintf("; its stream has made no progress for %v", o.age(e.since))
 	return x
