@@ -64,8 +64,13 @@ func main() {
 			r.fail("checker", "a planted fault went unnoticed")
 		}
 		ok = report(r)
+	case "visit":
+		ok = visit(flag.Arg(1), flag.Arg(2), flag.Arg(3))
+	case "annotate":
+		ok = annotate(flag.Arg(1), flag.Arg(2), flag.Arg(3))
 	default:
 		fmt.Println("usage: outsider [flags] run BINARY DIR | check RECORD | story RECORD | plant RECORD | vectors attacks.json")
+		fmt.Println("       outsider [flags] visit NETWORK CONTACTS RECORD | annotate RECORD FAULTS NEW-RECORD")
 	}
 	if !ok {
 		os.Exit(1)
@@ -125,33 +130,26 @@ func settle() {
 	t := time.Now()
 	until(*patience, func() bool { return pending(t) == 0 })
 }
-func run() {
-	rng = rand.New(&lockedSource{Source: rand.NewPCG(*seed, 0)})
-	for _, p := range strings.Split(*phases, ",") {
-		if name, _, _ := strings.Cut(p, ":"); phase[name] == nil {
-			panic("no phase " + name)
-		}
-	}
-	build(*size + map[bool]int{true: 12}[strings.Contains(*phases, "grow")]) // Grow may need spares.
+
+// startChronicle prepares the surveys of the loaded network, and starts the CPU meter.
+func startChronicle() {
 	chronicle.graph, chronicle.reported, chronicle.censuses = newGraph(), map[H]bool{}, map[H]Census{}
 	chronicle.held = map[H]*Key{network.first.id: network.first}
 	go meter()
-	say("seed %d; %d nodes; real power cuts: %v", *seed, *size, powerCuts)
-	each(procs[:*founders], (*proc).start)
-	if !until(30, func() bool { _, st := survey(); return st["member"] >= *founders }) {
-		panic("the network did not start: " + describe())
-	}
-	var quit, quitReading atomic.Bool
+}
+
+// startClients starts the senders, the readers, and a survey and an audit each second.
+func startClients(quit, quitReading *atomic.Bool) {
 	for i := range 24 {
 		readers = append(readers, newClient(Prefix{}))
-		go readers[i].read(i%2 == 1, &quitReading)
+		go readers[i].read(i%2 == 1, quitReading)
 	}
 	for i := range uint64(4) {
 		canaries = append(canaries, newClient(Prefix{2, i << 62}))
 	}
 	loading.Store(true)
 	note(Event{Kind: "keeper", Bytes: canaries[0].addr[:]})
-	go load(&quit)
+	go load(quit)
 	go func() {
 		for i := 0; !quitReading.Load(); i++ {
 			go survey()
@@ -160,6 +158,23 @@ func run() {
 			}
 		}
 	}()
+}
+func run() {
+	rng = rand.New(&lockedSource{Source: rand.NewPCG(*seed, 0)})
+	for _, p := range strings.Split(*phases, ",") {
+		if name, _, _ := strings.Cut(p, ":"); phase[name] == nil {
+			panic("no phase " + name)
+		}
+	}
+	build(*size + map[bool]int{true: 12}[strings.Contains(*phases, "grow")]) // Grow may need spares.
+	startChronicle()
+	say("seed %d; %d nodes; real power cuts: %v", *seed, *size, powerCuts)
+	each(procs[:*founders], (*proc).start)
+	if !until(30, func() bool { _, st := survey(); return st["member"] >= *founders }) {
+		panic("the network did not start: " + describe())
+	}
+	var quit, quitReading atomic.Bool
+	startClients(&quit, &quitReading)
 	note(Event{Kind: "phase", Name: "start"})
 	sleep(3)
 	stuck := false
@@ -205,9 +220,9 @@ func midHandover() bool {
 	return slices.Contains([]string{"sealed", "split", "yield", "absorb"}, *ending)
 }
 
-// finish has the largest minority of each section go for good, and the reserves too. All mail must still be there.
-func finish() {
-	everyone, sections := slices.Concat(readers, canaries), sectionsNow()
+// proveSections brings each client up to its section's key, before the last reading.
+func proveSections(everyone []*Client) {
+	sections := sectionsNow()
 	each(sections, func(s section) { // A new client can still walk the whole chain of every section.
 		c := newClient(s.prefix)
 		c.walks = true
@@ -221,7 +236,14 @@ func finish() {
 			})
 		}
 	})
-	if sections = sectionsNow(); midHandover() {
+}
+
+// finish has the largest minority of each section go for good, and the reserves too. All mail must still be there.
+func finish() {
+	everyone := slices.Concat(readers, canaries)
+	proveSections(everyone)
+	sections := sectionsNow()
+	if midHandover() {
 		say("ending: caught a handover (%s): %v", *ending, catch(*ending))
 	}
 	each(sections, func(s section) {
