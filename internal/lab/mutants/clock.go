@@ -29,7 +29,7 @@ func clockMutants() []mutant {
 		suite{pkg: "./internal/protocol/core", tests: "TestOneHostsChallenges"}, "a new client is answered by",
 	}, {
 		"clock: a node bundles wrong times with right ones", "internal/protocol/trust/clock.go",
-		"bandOf(request.Challenge.Time.Sub(t.env.Now),", "bandOf(0,",
+		"bandOf(request.Challenge.Time.Sub(cc.env.Now),", "bandOf(0,",
 		inPackage("protocol/core", "TestChallengesWithWrongTimes"), "a new client is answered by",
 	}, {
 		"clock: a client takes a bundle that does not cover its time", "chain/bundle.go",
@@ -41,11 +41,11 @@ func clockMutants() []mutant {
 		inPackage("protocol/core", "TestAnchorsConfirm"), "is confirmed: true",
 	}, {
 		"clock: anchors confirm any time", "internal/protocol/trust/clock.go",
-		"t.env.Now.Sub(at).Abs() <= t.env.Net.Params.Skew", "true",
+		"a.env.Now.Sub(at).Abs() <= a.env.Net.Params.Skew", "true",
 		inPackage("protocol/core", "TestAnchorsConfirm"), "is confirmed: true",
 	}, {
 		"clock: an anchor signs whatever comes with a challenge", "internal/protocol/trust/anchor.go",
-		"t.answerBundle(from, m.Bundle)", "t.signAsAnchor(from, m.For)",
+		"a.answerBundle(from, m.Bundle)", "a.sign(from, m.For)",
 		inPackage("protocol/core", "TestAnchorsConfirm"), "signed for a made-up key",
 	}, {
 		"clock: a client asks only if its own key has expired", "internal/protocol/clientcore/trust.go",

@@ -39,7 +39,7 @@ func firstContact() []mutant {
 		simulated("TestANewClientWalks"), "the client took",
 	}, {
 		"base: no start for a newcomer", "internal/protocol/trust/fetch.go",
-		"ask.Start = ask.Checkpoint && t.mayStart(ask.Address)", "",
+		"ask.Start = ask.Checkpoint && fr.mayStart(ask.Address)", "",
 		simulated("TestANewcomerIsSeated"), "it walked",
 	}, {
 		"base: a node that needs trails for links from live keys", "chain/add.go",
@@ -47,7 +47,7 @@ func firstContact() []mutant {
 		atlas("TestANodeFollowsADistant"), "does not follow",
 	}, {
 		"base: an anchor that lets distant keys lapse", "internal/protocol/trust/trust.go",
-		"	t.patrol()\n", "",
+		"\tt.Anchor.patrol()\n", "",
 		simulated("TestAnAnchorKeeps"), "its key of section",
 	}, {
 		"base: leavers that take the ancestry with them", "internal/protocol/membership/leave.go",
@@ -91,7 +91,7 @@ func firstContact() []mutant {
 		story("only_once_that_has_expired"), "the real key: the verdict",
 	}, {
 		"base: a node that never asks about a rival", "internal/protocol/trust/fetch.go",
-		"!f.contested && t.atlas.Contested(m.Key)", "false",
+		"!f.contested && fr.atlas.Contested(m.Key)", "false",
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* still are",
 	}, {
 		"base: an anchor that keeps an expired rival", "internal/protocol/atlas/base.go",
@@ -103,7 +103,7 @@ func firstContact() []mutant {
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* streams have no receipt",
 	}, {
 		"base: a client that repeats its section's walk", "internal/protocol/trust/client.go",
-		"case request.Table && t.farBehind(request, head):", "case false:",
+		"case request.Table && s.farBehind(request, head):", "case false:",
 		simulated("TestANewClientWalks"), "the client took",
 	}, {
 		"base: a client that takes only the root, and no certificate", "internal/protocol/table/proof.go",

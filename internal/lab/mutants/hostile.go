@@ -25,7 +25,7 @@ func hostileMutants() []mutant {
 		machines("HoldUpTurnsWithJunk"), "signatures checked",
 	}, {
 		"hostile: a search stays with whoever began it", fetch,
-		"t.outranks(s, f.holder)", "false",
+		"fr.outranks(s, f.holder)", "false",
 		machines("SearchThatAnotherHasJoined"), "search has ended",
 	}, {
 		"hostile: widening without end", fetch,

@@ -37,7 +37,7 @@ func moves() []mutant {
 		"		p.relist(next.Members)\n", "",
 		replays, "still holds a move",
 	}, {
-		"move: a distant section ignores them", "internal/protocol/trust/locate.go",
+		"move: a distant section ignores them", "internal/protocol/trust/censuses.go",
 		"l.moves.Apply(l.census.Members)", "l.census.Members",
 		simulated("TestADistantSectionFinds"), "the receipt",
 	}, {

@@ -6,10 +6,10 @@ func succession() []mutant {
 	story := func(name string) suite { return suite{pkg: "./internal/vectors", tests: "TestAttackVectors/" + name} }
 	return []mutant{{
 		"rival: a revision is passed on without the real one", "internal/protocol/trust/revision.go",
-		"hello.Revision == t.env.Net.LatestID() && rival.Number <= t.env.Net.Latest().Number {", "t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: rivals}); false {",
+		"hello.Revision == r.env.Net.LatestID() && rival.Number <= r.env.Net.Latest().Number {", "r.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: rivals}); false {",
 		inPackage("protocol/core", "TestARivalRevisionIsPassedOnly"), "given the rival first",
 	}, {
-		"rival: a branch is shown to its section only once", "internal/protocol/trust/rival.go",
+		"rival: a branch is shown to its section only once", "internal/protocol/trust/forks.go",
 		"attempt+1 < forwardAttempts", "false",
 		inPackage("protocol/core", "TestABranchBehindABase"), "has no evidence",
 	}, {
@@ -50,7 +50,7 @@ func succession() []mutant {
 		simulated("TestARivalRevisionIsReported"), "",
 	}, {
 		"revision: a newcomer is not given it", "internal/protocol/trust/serve.go",
-		"t.offerRevisions(from, m.Revision)", "",
+		"s.offerRevisions(from, m.Revision)", "",
 		simulated("TestAnchorsThatWereAllLost"), "the waiting node's place",
 	}}
 }

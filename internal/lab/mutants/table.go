@@ -90,7 +90,7 @@ func tableMutants() []mutant {
 		nodes("TestASectionTakesNoKeyFromTheSibling"), "--- FAIL",
 	}, {
 		"a table that is never refreshed", "internal/protocol/trust/trust.go",
-		"	t.planRefresh()\n", "",
+		"\tt.refresher.plan()\n", "",
 		nodes("TestWithoutMailEntriesAreRenewed"), "the root's table is",
 	}, {
 		"checking a branch that starts behind the table's live key", "internal/protocol/atlas/atlas.go",
@@ -98,7 +98,7 @@ func tableMutants() []mutant {
 		simulated("TestAnOldKeyForkAddsLittle"), "over a tenth more",
 	}, {
 		"a member that walks what its table has", "internal/protocol/trust/serve.go",
-		"t.spareWalk(from, m)", "_ = from",
+		"s.table.spareWalk(from, m)", "_ = from",
 		nodes("TestAMemberThatMissedACertificate"), "it took in",
 	}}
 }

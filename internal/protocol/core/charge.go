@@ -151,7 +151,7 @@ func (n *node) answerRouted(arrival *relay.Arrival, ask *peer.Ask) {
 		return
 	}
 	reads := n.atlas.Reads()
-	n.trust.Arrived(arrival, ask)
+	n.trust.Server.Arrived(arrival, ask)
 	n.work.Charge(n.env.Now, anybody, n.readingSince(reads))
 }
 

@@ -123,7 +123,7 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 		Env: e, Atlas: n.atlas, Leaders: n.leaders, Relay: n.relay, Trust: n.trust, Repair: n.repair, Rounds: n.rounds,
 		Ledger: n.ledger, Book: book, Space: accounts, Passes: passes.Open(e),
 	})
-	n.relay.Arrive, n.relay.Stranded = n.arrive, n.trust.ListDark
+	n.relay.Arrive, n.relay.Stranded = n.arrive, n.trust.Server.ListDark
 	n.ledger.Changed = func(slot stream.Slot, before, after *stream.Entry) {
 		if after.Box == mail.Inbox && after.Head.Number > before.Head.Number {
 			e.Counters.Recorded += after.Head.Number - before.Head.Number
@@ -277,7 +277,7 @@ func (n *node) Flush(now time.Time) Effects {
 	e.Trace("turn end", 0)
 	n.membership.Mark()
 	n.shed()
-	n.trust.Warn()
+	n.trust.Revisions.Warn()
 	n.path.announceLoad()
 	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Left()}
 	effects.Place, effects.Listed = n.membership.Listed()

@@ -107,24 +107,24 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Moved:
 		n.directory.Moved(from, m)
 	case *peer.Ask:
-		n.trust.Ask(from, m)
+		n.trust.Server.Ask(from, m)
 	case *peer.Tell:
 		n.trust.Tell(from, m)
 		n.membership.Tell(from, m)
 	case *peer.AskVouch:
-		n.trust.AskVouch(from, m)
+		n.trust.Vouches.AskVouch(from, m)
 	case *peer.VouchVote:
 		n.trust.VouchVote(from, m)
 	case *peer.VouchPlan:
-		n.trust.VouchPlan(from, m)
+		n.trust.Vouches.VouchPlan(from, m)
 	case *peer.VouchShare:
-		n.trust.VouchShare(from, m)
+		n.trust.Vouches.VouchShare(from, m)
 	case *peer.Vouched:
-		n.trust.Vouched(from, m)
+		n.trust.Vouches.Vouched(from, m)
 	case *peer.AskAnchor:
-		n.trust.AskAnchor(from, m)
+		n.trust.Anchor.AskAnchor(from, m)
 	case *peer.AnchorVote:
-		n.trust.AnchorVote(from, m)
+		n.trust.Checkpoints.AnchorVote(from, m)
 		n.rescue.AnchorVote(from, m)
 	case *peer.Stopping:
 		n.turns.Stopping(from, m, n.membership.Sure())
@@ -133,21 +133,21 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Petition:
 		n.rescue.Petition(from, m)
 	case *peer.AskEntries:
-		n.trust.AskEntries(from, m)
+		n.trust.Table.AskEntries(from, m)
 	case *peer.AskListed:
-		n.trust.AskListed(from, m)
+		n.trust.Table.AskListed(from, m)
 	case *peer.Listed:
-		n.trust.Listed(from, m)
+		n.trust.Table.Listed(from, m)
 	case *peer.AskHistory:
-		n.trust.AskHistory(from, m)
+		n.trust.History.AskHistory(from, m)
 	case *peer.History:
-		n.trust.History(m)
+		n.trust.History.Take(m)
 	case *peer.Compact:
 		n.trust.Compact(m)
 	case *peer.Forked:
 		n.atlas.OfferFork(&m.Fork)
 	case *peer.Revised:
-		n.trust.Revised(m)
+		n.trust.Revisions.Revised(m)
 
 	case *peer.Apply:
 		n.issuer.Apply(from, m)
@@ -230,11 +230,11 @@ func (n *node) arrive(arrival *relay.Arrival) {
 	case *peer.Ask:
 		n.answerRouted(arrival, m)
 	case *peer.AskHistory:
-		n.trust.Recalled(arrival, m)
+		n.trust.History.Recalled(arrival, m)
 	case *peer.AskSecond:
-		n.trust.AskSecond(arrival, m)
+		n.trust.Vouches.AskSecond(arrival, m)
 	case *peer.Branch:
-		n.trust.Shown(arrival, m)
+		n.trust.Forks.Shown(arrival, m)
 	}
 }
 
@@ -259,9 +259,9 @@ func (n *node) serve(id call.ID, request call.Request) {
 		n.path.polls.Marks(id, r)
 	case call.Hangup:
 		n.path.hangup(id)
-		n.trust.Hangup(id)
+		n.trust.Server.Hangup(id)
 	case call.Prove:
-		n.trust.Prove(id, r)
+		n.trust.Server.Prove(id, r)
 	case call.Revive:
 		n.membership.Reoffer()
 		n.trust.Revive(id, r)
@@ -270,7 +270,7 @@ func (n *node) serve(id call.ID, request call.Request) {
 	case call.Rescue:
 		n.rescue.Order(id, r)
 	case call.Revise:
-		n.trust.Revise(id, r)
+		n.trust.Revisions.Revise(id, r)
 	case call.Stamp:
 		n.stamps.Stamp(id, r)
 	case call.Seal:

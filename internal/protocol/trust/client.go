@@ -2,7 +2,6 @@ package trust
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -20,17 +19,17 @@ import (
 const tableTime = 6 * time.Second
 
 // Prove answers a client.
-func (t *Trust) Prove(id call.ID, request call.Prove) {
-	if !t.atlas.Settled() {
-		t.env.Refuse(id, mail.ErrUnavailable)
+func (s *Server) Prove(id call.ID, request call.Prove) {
+	if !s.atlas.Settled() {
+		s.env.Refuse(id, mail.ErrUnavailable)
 		return
 	}
 	if request.Challenge != nil {
-		t.passChallenge(id, request)
+		s.clocks.passChallenge(id, request)
 		return
 	}
 	if request.Current {
-		request.Known = t.atlas.Known(t.atlas.Head(request.Address).Prefix)
+		request.Known = s.atlas.Known(s.atlas.Head(request.Address).Prefix)
 	}
 	ask := &peer.Ask{
 		Address: request.Address, Known: request.Known, Checkpoint: request.Checkpoint, Forward: true,
@@ -38,36 +37,40 @@ func (t *Trust) Prove(id call.ID, request call.Prove) {
 	}
 	reply := func(tell *peer.Tell) {
 		if tell == nil {
-			t.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
+			s.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
 			return
 		}
-		t.env.Reply(id, call.Proved{
-			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Moves: tell.Moves, Sibling: t.absorbers(tell.Key),
-			Revisions: t.env.Net.RevisionsAfter(request.Revision),
+		s.env.Reply(id, call.Proved{
+			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Moves: tell.Moves, Sibling: s.absorbers(tell.Key),
+			Revisions: s.env.Net.RevisionsAfter(request.Revision),
 		}, true)
 	}
-	head := t.atlas.Head(request.Address)
+	head := s.atlas.Head(request.Address)
 	switch {
 	case request.Checkpoint:
-		t.serve(ask, reply)
-	case head.Ref == t.atlas.Own().Ref:
-		t.serveOwn(ask, reply)
-	case request.Table && t.farBehind(request, head):
-		t.awaitTable(ask, request.Start, reply)
+		s.serve(ask, reply)
+	case head.Ref == s.atlas.Own().Ref:
+		s.serveOwn(ask, reply)
+	case request.Table && s.farBehind(request, head):
+		s.awaitTable(ask, request.Start, reply)
 	default:
-		t.serve(ask, reply)
+		s.serve(ask, reply)
 	}
 }
 
+// Hangup ends the routing of a client's question. A client that finds a node slow asks the next.
+// Its questions would otherwise outlast it, and go ever wider.
+func (s *Server) Hangup(id call.ID) { s.forwarder.hangup(id) }
+
 // absorbers returns the APIs of the members that may absorb a key, if it is this node's own. Should the
 // section be cut off once it has yielded, they alone can tell its clients that the merge has been made.
-func (t *Trust) absorbers(key chain.Ref) (apis []string) {
-	own := t.atlas.Own()
+func (s *Server) absorbers(key chain.Ref) (apis []string) {
+	own := s.atlas.Own()
 	if key != own.Ref || !own.Asking() {
 		return nil
 	}
-	for _, neighbour := range t.atlas.Neighbours() {
-		for _, member := range t.moves.Of(neighbour.Members).Apply(neighbour.Members) {
+	for _, neighbour := range s.atlas.Neighbours() {
+		for _, member := range s.moves.Of(neighbour.Members).Apply(neighbour.Members) {
 			if neighbour.Prefix == own.Prefix.Sibling() && member.API != "" {
 				apis = append(apis, member.API)
 			}
@@ -77,67 +80,57 @@ func (t *Trust) absorbers(key chain.Ref) (apis []string) {
 }
 
 // serveOwn proves the section's own key, without the chain of any sibling that it has merged with.
-func (t *Trust) serveOwn(ask *peer.Ask, reply func(*peer.Tell)) {
-	own := t.atlas.Own()
-	if atlas.Lacks(ask.Known, own.Ref) && !t.atlas.Near(own.Ref, ask.Known, atlas.MaxPushed) {
-		if proof, ok := t.atlas.MergeProof(ask.Address, ask.Known); ok {
-			census, moves := t.census(own.Key)
+func (s *Server) serveOwn(ask *peer.Ask, reply func(*peer.Tell)) {
+	own := s.atlas.Own()
+	if atlas.Lacks(ask.Known, own.Ref) && !s.atlas.Near(own.Ref, ask.Known, atlas.MaxPushed) {
+		if proof, ok := s.atlas.MergeProof(ask.Address, ask.Known); ok {
+			census, moves := s.census(own.Key)
 			reply(&peer.Tell{Key: own.Ref, Proof: proof, Census: census, Moves: moves})
 			return
 		}
 	}
-	t.serve(ask, reply)
+	s.serve(ask, reply)
 }
 
 // farBehind reports whether a client may need more than a few links to reach the newest key at an address.
 // That is so whenever its key has expired and this node's has too, or its own only claims to be the later.
 // And from an expired key, no one trail convinces it but its own section's vouch.
-func (t *Trust) farBehind(request call.Prove, head chain.Trusted) bool {
-	if request.Start && (!t.atlas.Live(head.Key) || !head.Prefix.Neighbours(t.atlas.Own().Prefix)) {
+func (s *Server) farBehind(request call.Prove, head chain.Trusted) bool {
+	if request.Start && (!s.atlas.Live(head.Key) || !head.Prefix.Neighbours(s.atlas.Own().Prefix)) {
 		return true
 	}
-	return (request.Start || atlas.Lacks(request.Known, head.Ref)) && !t.atlas.Near(head.Ref, request.Known, atlas.MaxPushed)
+	return (request.Start || atlas.Lacks(request.Known, head.Ref)) && !s.atlas.Near(head.Ref, request.Known, atlas.MaxPushed)
 }
 
 // awaitTable answers once the section's table admits a live key for the address, or with nil if that takes too long.
-func (t *Trust) awaitTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
+func (s *Server) awaitTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	timer := new(env.Timer)
-	t.env.Set(timer, tableTime, func() { reply(nil) })
+	s.env.Set(timer, tableTime, func() { reply(nil) })
 	var admit func()
 	admit = func() {
-		head := t.atlas.Head(ask.Address)
-		t.Admit(head.Ref, Nobody, func() {
+		head := s.atlas.Head(ask.Address)
+		s.table.admit(head.Ref, Nobody, func() {
 			switch {
 			case !timer.Running():
-			case lapsed && t.atlas.Live(head.Key) && !t.listsLive(head):
-				t.env.Wait(&t.unlisted, admit)
-				p := t.petition(head, 0)
-				p.itself, p.until = true, t.env.Now.Add(petitionFor)
+			case lapsed && s.atlas.Live(head.Key) && !s.table.listsLive(head):
+				s.table.awaitListing(head, admit)
 			default:
-				t.env.Stop(timer)
-				t.serveFromTable(ask, lapsed, reply)
+				s.env.Stop(timer)
+				s.serveFromTable(ask, lapsed, reply)
 			}
 		})
 	}
-	if t.atlas.Live(t.atlas.Head(ask.Address).Key) {
+	if s.atlas.Live(s.atlas.Head(ask.Address).Key) {
 		admit()
 	} else {
-		t.Poll(ask.Address, admit)
+		s.fetcher.poll(ask.Address, admit)
 	}
 }
 
-// listsLive reports whether the table holds a head, or only entries at its addresses that will be live at any client.
-func (t *Trust) listsLive(head chain.Trusted) bool {
-	params := &t.env.Net.Params
-	entries, _ := t.atlas.Table.Live().Overlapping(head.Prefix)
-	expiring := func(e chain.TableEntry) bool { return t.env.Now.Sub(e.Birth) >= params.Lifetime-params.Skew }
-	return t.atlas.Table.Holds(head.Entry()) || !slices.ContainsFunc(entries, expiring)
-}
-
 // serveFromTable answers as if the client held the table's keys already, and adds those.
-func (t *Trust) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
-	head := t.atlas.Head(ask.Address)
-	if !t.atlas.Live(head.Key) {
+func (s *Server) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
+	head := s.atlas.Head(ask.Address)
+	if !s.atlas.Live(head.Key) {
 		reply(nil)
 		return
 	}
@@ -145,18 +138,18 @@ func (t *Trust) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell
 	if lapsed {
 		known.Tips = nil // it holds those unproved, and needs the table's word for them
 	}
-	keys, bases, ok := t.atlas.TableBases(head.Ref, known)
+	keys, bases, ok := s.atlas.TableBases(head.Ref, known)
 	if !ok || len(keys) == 0 {
-		t.serve(ask, reply)
+		s.serve(ask, reply)
 		return
 	}
 	// A client with no live key there is served by any. It will ask again if it needs a later one.
-	if key := keys[0]; key.Ref == head.Ref || (lapsed && t.serves(key, ask)) {
+	if key := keys[0]; key.Ref == head.Ref || (lapsed && s.serves(key, ask)) {
 		reply(&peer.Tell{Key: key.Ref, Proof: chain.Proof{Bases: bases[:1]}})
 		return
 	}
 	ask.Known = ask.Known.With(keys)
-	t.serve(ask, func(tell *peer.Tell) {
+	s.serve(ask, func(tell *peer.Tell) {
 		if tell != nil {
 			tell.Proof.Bases = bases
 		}
@@ -165,6 +158,6 @@ func (t *Trust) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell
 }
 
 // serves reports whether a key will be live at a client that asks about some address, whatever its clock.
-func (t *Trust) serves(key chain.Trusted, ask *peer.Ask) bool {
-	return key.Prefix.Contains(ask.Address) && key.Live(t.env.Net, t.env.Now.Add(t.env.Net.Params.Skew))
+func (s *Server) serves(key chain.Trusted, ask *peer.Ask) bool {
+	return key.Prefix.Contains(ask.Address) && key.Live(s.env.Net, s.env.Now.Add(s.env.Net.Params.Skew))
 }

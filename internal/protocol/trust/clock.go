@@ -9,17 +9,20 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// challengeWork is ample for a challenge's share of a bundle. It is no more, since every new client makes one, and one host may start hundreds.
+// challengeWork is ample for a challenge's share of a bundle. It is no more, since every new client makes one, and one
+// host may start hundreds.
 const challengeWork = 400 * time.Microsecond
 
-// An anchor charges a node for what it asks, and stops reading when that has had its share. Any more would only queue there, in front of all else,
-// until every answer came too late. So a node has one bundle with the anchors at a time, and the next takes all the challenges that have come meanwhile.
-// One time that the anchors dispute would spoil a bundle. So each band of times around the node's own has its bundles, and only the outermost are at risk.
+// An anchor charges a node for what it asks, and stops reading when that has had its share. Any more would only queue
+// there, in front of all else, until every answer came too late. So a node has one bundle with the anchors at a time,
+// and the next takes all the challenges that have come meanwhile. One time that the anchors dispute would spoil a
+// bundle. So each band of times around the node's own has its bundles, and only the outermost are at risk.
 
 // bands is how many there are: one around the node's clock, and two on each side.
 const bands = 5
 
-// bandOf returns the band of a clock that is ahead of the node's by so much, unless that is more than honest clocks differ.
+// bandOf returns the band of a clock that is ahead of the node's by so much, unless that is more than honest clocks
+// differ.
 func bandOf(ahead, skew time.Duration) (int, bool) {
 	for out, edge := range []time.Duration{skew / 3, skew - skew/10, skew} {
 		switch {
@@ -31,6 +34,13 @@ func bandOf(ahead, skew time.Duration) (int, bool) {
 		}
 	}
 	return 0, false
+}
+
+// clockCheck passes clients' challenges to the anchors.
+type clockCheck struct {
+	view
+	checkpoints *Checkpoints
+	bands       [bands]band
 }
 
 // band is the challenges of one band.
@@ -45,20 +55,20 @@ type challenger struct {
 }
 
 // passChallenge asks the anchors whether a client's clock is right, and gives the client their answer if there is one.
-func (t *Trust) passChallenge(id call.ID, request call.Prove) {
-	t.env.Charge(t.env.Cause.Host, challengeWork)
+func (cc *clockCheck) passChallenge(id call.ID, request call.Prove) {
+	cc.env.Charge(cc.env.Cause.Host, challengeWork)
 	c := challenger{id, request}
-	i, ok := bandOf(request.Challenge.Time.Sub(t.env.Now), t.env.Net.Params.Skew)
+	i, ok := bandOf(request.Challenge.Time.Sub(cc.env.Now), cc.env.Net.Params.Skew)
 	if !ok {
-		t.replyTo(c, nil, nil)
+		cc.replyTo(c, nil, nil)
 		return
 	}
-	t.challenges[i].next = append(t.challenges[i].next, c)
-	t.passBundle(&t.challenges[i])
+	cc.bands[i].next = append(cc.bands[i].next, c)
+	cc.passBundle(&cc.bands[i])
 }
 
 // passBundle passes on a band's next bundle, unless one is with the anchors.
-func (t *Trust) passBundle(b *band) {
+func (cc *clockCheck) passBundle(b *band) {
 	if b.asking || len(b.next) == 0 {
 		return
 	}
@@ -67,27 +77,28 @@ func (t *Trust) passBundle(b *band) {
 		challenges[i] = asker.request.Challenge
 	}
 	b.asking, b.next = true, nil
-	bundle, among := chain.NewBundle(t.env.Net, challenges)
-	t.askAnchors(&peer.AskAnchor{For: bundle.Ref(t.env.Net), Bundle: bundle}, func(answer *chain.Checkpoint) {
+	bundle, among := chain.NewBundle(cc.env.Net, challenges)
+	cc.checkpoints.ask(&peer.AskAnchor{For: bundle.Ref(cc.env.Net), Bundle: bundle}, func(answer *chain.Checkpoint) {
 		for i, asker := range askers {
-			t.replyTo(asker, answer, &among[i])
+			cc.replyTo(asker, answer, &among[i])
 		}
 		b.asking = false
-		t.passBundle(b)
+		cc.passBundle(b)
 	})
 }
 
-func (t *Trust) replyTo(c challenger, answer *chain.Checkpoint, among *chain.Among) {
+func (cc *clockCheck) replyTo(c challenger, answer *chain.Checkpoint, among *chain.Among) {
 	if answer == nil || len(among.Path) == 0 {
 		among = nil
 	}
-	t.env.Reply(c.id, call.Proved{Answer: answer, Among: among, Revisions: t.env.Net.RevisionsAfter(c.request.Revision)}, true)
+	cc.env.Reply(c.id, call.Proved{Answer: answer, Among: among, Revisions: cc.env.Net.RevisionsAfter(c.request.Revision)}, true)
 }
 
-// answerBundle signs if this anchor's clock agrees. It works out the reference itself, or it could be made to sign for any key.
-func (t *Trust) answerBundle(from quorum.PublicKey, b *chain.Bundle) {
-	agrees := func(at time.Time) bool { return t.env.Now.Sub(at).Abs() <= t.env.Net.Params.Skew }
+// answerBundle signs if this anchor's clock agrees. It works out the reference itself, or it could be made to sign for
+// any key.
+func (a *Anchor) answerBundle(from quorum.PublicKey, b *chain.Bundle) {
+	agrees := func(at time.Time) bool { return a.env.Now.Sub(at).Abs() <= a.env.Net.Params.Skew }
 	if agrees(b.Earliest) && agrees(b.Latest) {
-		t.signAsAnchor(from, b.Ref(t.env.Net))
+		a.sign(from, b.Ref(a.env.Net))
 	}
 }

@@ -46,24 +46,24 @@ func (c *cosigning) turnTo(own chain.Ref) {
 	}
 }
 
-func (t *Trust) commit(gatherer quorum.PublicKey, by, neighbour chain.Ref) *quorum.Commitment {
-	cosigner, ok := t.env.Net.Cosigner()
+func (vs *Vouches) commit(gatherer quorum.PublicKey, by, neighbour chain.Ref) *quorum.Commitment {
+	cosigner, ok := vs.env.Net.Cosigner()
 	if !ok {
 		return nil
 	}
-	nonce, commitment := t.env.NewNonce(cosigner)
-	t.cosigning.turnTo(by)
+	nonce, commitment := vs.env.NewNonce(cosigner)
+	vs.cosigning.turnTo(by)
 	name := offerName{gatherer, neighbour.ID}
-	if old, ok := t.offers[name]; ok {
+	if old, ok := vs.offers[name]; ok {
 		old.nonce.Discard()
 	}
-	t.offers[name] = offer{neighbour, nonce}
+	vs.offers[name] = offer{neighbour, nonce}
 	return &commitment
 }
 
 // planJoint asks the signers of a list to sign again, as one, and reports whether it could.
-func (t *Trust) planJoint(v *vouching, signers quorum.Seats) bool {
-	own := t.atlas.Own()
+func (vs *Vouches) planJoint(v *vouching, signers quorum.Seats) bool {
+	own := vs.atlas.Own()
 	var commitments []quorum.Commitment
 	for seat := range signers.All() {
 		if v.commitments[seat] == nil {
@@ -71,54 +71,54 @@ func (t *Trust) planJoint(v *vouching, signers quorum.Seats) bool {
 		}
 		commitments = append(commitments, *v.commitments[seat])
 	}
-	plan, ok := t.env.Net.NewPlan(signers, commitments)
+	plan, ok := vs.env.Net.NewPlan(signers, commitments)
 	if !ok {
 		return false
 	}
-	joint, _ := t.env.Net.Summed().NewJoint(own.Roster, plan, chain.VouchDigest(t.env.Net, v.by.ID, v.ref)) // the plan fits the roster
+	joint, _ := vs.env.Net.Summed().NewJoint(own.Roster, plan, chain.VouchDigest(vs.env.Net, v.by.ID, v.ref)) // the plan fits the roster
 	j := &jointVouch{Joint: joint, neighbour: v.ref}
-	t.joints[v.ref.ID] = j
-	t.env.Set(&j.list, shareWait+min(4*t.env.Lag(), firstTurn), func() { t.publish(v.ref) })
+	vs.joints[v.ref.ID] = j
+	vs.env.Set(&j.list, shareWait+min(4*vs.env.Lag(), firstTurn), func() { vs.publish(v.ref) })
 	for _, signer := range own.Roster.Members(signers) {
-		t.env.Send(chain.Contact{Key: signer}, &peer.VouchPlan{For: v.ref.ID, Plan: plan})
+		vs.env.Send(chain.Contact{Key: signer}, &peer.VouchPlan{For: v.ref.ID, Plan: plan})
 	}
 	return true
 }
 
 // VouchPlan gives this node's share, once.
-func (t *Trust) VouchPlan(from quorum.PublicKey, m *peer.VouchPlan) {
+func (vs *Vouches) VouchPlan(from quorum.PublicKey, m *peer.VouchPlan) {
 	name := offerName{from, m.For}
-	offer, ok := t.offers[name]
+	offer, ok := vs.offers[name]
 	if !ok {
 		return
 	}
-	delete(t.offers, name)
+	delete(vs.offers, name)
 	defer offer.nonce.Discard()
-	own, serving := t.atlas.Serving()
-	if !serving || own.Ref != t.under || !t.atlas.Counts(offer.neighbour) {
+	own, serving := vs.atlas.Serving()
+	if !serving || own.Ref != vs.under || !vs.atlas.Counts(offer.neighbour) {
 		return
 	}
-	if joint, ok := t.env.Net.Summed().NewJoint(own.Roster, m.Plan, chain.VouchDigest(t.env.Net, own.Ref.ID, offer.neighbour)); ok {
-		if share := joint.Sign(t.env.Secret, offer.nonce); share != nil {
-			t.env.Promise(chain.Contact{Key: from}, &peer.VouchShare{For: m.For, Share: *share})
+	if joint, ok := vs.env.Net.Summed().NewJoint(own.Roster, m.Plan, chain.VouchDigest(vs.env.Net, own.Ref.ID, offer.neighbour)); ok {
+		if share := joint.Sign(vs.env.Secret, offer.nonce); share != nil {
+			vs.env.Promise(chain.Contact{Key: from}, &peer.VouchShare{For: m.For, Share: *share})
 		}
 	}
 }
 
 // VouchShare takes a signer's share, and hands round the vouch once it is whole.
-func (t *Trust) VouchShare(from quorum.PublicKey, m *peer.VouchShare) {
-	own := t.atlas.Own()
-	joint, ok := t.joints[m.For]
-	if !ok || own.Ref != t.under {
+func (vs *Vouches) VouchShare(from quorum.PublicKey, m *peer.VouchShare) {
+	own := vs.atlas.Own()
+	joint, ok := vs.joints[m.For]
+	if !ok || own.Ref != vs.under {
 		return
 	}
 	if joint.Add(from, &m.Share); joint.Awaited() != 0 {
 		return
 	}
-	delete(t.joints, m.For)
+	delete(vs.joints, m.For)
 	if certificate, ok := joint.Certificate(); ok {
-		t.env.Stop(&joint.list)
-		t.keep(joint.neighbour, certificate)
-		t.publish(joint.neighbour)
+		vs.env.Stop(&joint.list)
+		vs.keep(joint.neighbour, certificate)
+		vs.publish(joint.neighbour)
 	}
 }

@@ -24,6 +24,28 @@ const (
 	maxBackfilled = 256 * chain.PageLinks
 )
 
+// forwarder routes the questions of others that the node cannot answer from what it holds.
+type forwarder struct {
+	view
+	prover  prover
+	fetcher *fetcher
+	archive *archive
+
+	places  *quota.Pool[searcher]
+	perHost map[quota.Host]int
+	calls   map[call.ID]*forwarded
+	// backfilling shares out the time that the node gives to fetching history for clients and strangers.
+	backfilling quota.Work[quota.Host]
+}
+
+func newForwarder(v view, f *fetcher, a *archive) *forwarder {
+	return &forwarder{
+		view: v, prover: prover{v}, fetcher: f, archive: a,
+		places: newPlaces(), perHost: map[quota.Host]int{}, calls: map[call.ID]*forwarded{},
+		backfilling: quota.NewWork[quota.Host](),
+	}
+}
+
 // forwarded is another's question, which this node has routed to the section concerned.
 //
 // The node never passes on what comes back. It learns from that, and answers from its own
@@ -49,216 +71,179 @@ type forwarded struct {
 }
 
 // forward routes another's question, and calls reply once, with nil if no answer could be had.
-func (t *Trust) forward(ask *peer.Ask, reply func(*peer.Tell)) {
-	host := t.env.Cause.Host
-	f := &forwarded{ask: ask, reply: reply, cause: t.env.Cause}
-	f.place.Evicted = func() { t.finish(f, nil) }
-	if !host.Local() && t.forwardingFor[host] >= hostForwards || !t.forwarding.Take(t.searcher(), &f.place, 1) {
+func (fw *forwarder) forward(ask *peer.Ask, reply func(*peer.Tell)) {
+	host := fw.env.Cause.Host
+	f := &forwarded{ask: ask, reply: reply, cause: fw.env.Cause}
+	f.place.Evicted = func() { fw.finish(f, nil) }
+	if !host.Local() && fw.perHost[host] >= hostForwards || !fw.places.Take(fw.searcher(), &f.place, 1) {
 		reply(nil)
 		return
 	}
-	t.forwardingFor[host]++
+	fw.perHost[host]++
 	if f.cause.Call != 0 {
-		t.forwardingCalls[f.cause.Call] = f
+		fw.calls[f.cause.Call] = f
 	}
-	t.press(f, 0)
+	fw.press(f, 0)
 }
 
-// Hangup ends the routing of a client's question. One that finds a node slow asks the next, and its questions would otherwise outlast it, and go ever wider.
-func (t *Trust) Hangup(id call.ID) {
-	if f, ok := t.forwardingCalls[id]; ok {
+func (fw *forwarder) hangup(id call.ID) {
+	if f, ok := fw.calls[id]; ok {
 		f.reply = func(*peer.Tell) {}
-		t.finish(f, nil)
+		fw.finish(f, nil)
 	}
 }
 
-func (t *Trust) finish(f *forwarded, tell *peer.Tell) {
-	delete(t.forwardingCalls, f.cause.Call)
+func (fw *forwarder) finish(f *forwarded, tell *peer.Tell) {
+	delete(fw.calls, f.cause.Call)
 	reply := f.reply
 	f.reply = nil
-	t.forwarding.Release(&f.place)
-	if t.forwardingFor[f.cause.Host]--; t.forwardingFor[f.cause.Host] == 0 {
-		delete(t.forwardingFor, f.cause.Host)
+	fw.places.Release(&f.place)
+	if fw.perHost[f.cause.Host]--; fw.perHost[f.cause.Host] == 0 {
+		delete(fw.perHost, f.cause.Host)
 	}
-	t.env.Stop(&f.timer)
+	fw.env.Stop(&f.timer)
 	reply(tell)
 }
 
 // press asks for what is still lacking. Each attempt goes more ways than the one before.
-func (t *Trust) press(f *forwarded, attempt int) {
+func (fw *forwarder) press(f *forwarded, attempt int) {
 	if attempt == forwardAttempts || f.steps >= maxBackfilled {
-		t.finish(f, nil)
+		fw.finish(f, nil)
 		return
 	}
 	f.question++
-	if f.believed && t.backfilling.Spent(t.env.Now, f.cause.Host) {
-		t.env.Set(&f.timer, t.backfilling.Wait(t.env.Now, f.cause.Host), func() { t.press(f, attempt) })
+	if f.believed && fw.backfilling.Spent(fw.env.Now, f.cause.Host) {
+		fw.env.Set(&f.timer, fw.backfilling.Wait(fw.env.Now, f.cause.Host), func() { fw.press(f, attempt) })
 		return
 	}
 	place := f.ask.Address
-	t.env.Set(&f.timer, t.patienceAt(place), func() { t.press(f, attempt+1) })
+	fw.env.Set(&f.timer, fw.answerTimeoutAt(place), func() { fw.press(f, attempt+1) })
 	switch question := f.question; {
 	case f.believed:
-		t.askPast(f, attempt)
-	case t.env.Lagging() && t.lapsed(t.atlas.Head(f.ask.Address)) && !f.ask.Start:
+		fw.askPast(f, attempt)
+	case fw.env.Lagging() && fw.lapsed(fw.atlas.Head(f.ask.Address)) && !f.ask.Start:
 		// No answer could be believed before the walk, and each would be taken for a reason to ask more widely.
-		t.Poll(f.ask.Address, func() {
+		fw.fetcher.poll(f.ask.Address, func() {
 			if f.reply != nil && f.question == question {
-				t.askKey(f, 0)
+				fw.askKey(f, 0)
 			}
 		})
 	default:
-		t.askKey(f, attempt)
+		fw.askKey(f, attempt)
 	}
 }
 
-// doubt follows an answer that was no use. That shows a liar on the way, and clients do not wait long.
-func (t *Trust) doubt(f *forwarded, question, attempt int) {
+// retry follows an answer that was no use. That shows a liar on the way, and clients do not wait long.
+func (fw *forwarder) retry(f *forwarded, question, attempt int) {
 	if f.reply != nil && f.question == question && attempt < relay.FirstGuarded {
-		t.press(f, attempt+1)
+		fw.press(f, attempt+1)
 	}
 }
 
-func (t *Trust) askKey(f *forwarded, attempt int) {
+func (fw *forwarder) askKey(f *forwarded, attempt int) {
 	question := f.question
 	ask := *f.ask
 	ask.Long = false // this node asks for itself if it needs the rest
-	t.route(&ask, attempt, func(answer *peer.Tell) {
+	fw.route(&ask, attempt, func(answer *peer.Tell) {
 		if f.reply == nil || f.believed {
 			return
 		}
-		if f.ask.Start && len(answer.Proof.Bases) > 0 && t.passStart(f, answer) {
+		if f.ask.Start && len(answer.Proof.Bases) > 0 && fw.passStart(f, answer) {
 			return
 		}
 		startless := f.ask.Start && (answer.Proof.Empty() || len(answer.Proof.Bases) > 0)
 		if answer.Key.Prefix.Contains(f.ask.Address) && !startless {
 			// The long past of a key that is trusted already cannot be checked forwards.
-			if _, trusted := t.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
-				t.atlas.Accept(t.atlas.Trim(t.env.Now, &answer.Proof))
+			if _, trusted := fw.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
+				fw.atlas.Accept(fw.atlas.Trim(fw.env.Now, &answer.Proof))
 			}
-			t.Await(answer.Key, Nobody, func() { t.vet(f, answer) })
+			fw.fetcher.await(answer.Key, Nobody, func() { fw.vet(f, answer) })
 		}
 		if atlas.LastPage(&answer.Proof) {
-			t.doubt(f, question, attempt)
+			fw.retry(f, question, attempt)
 		}
 	})
 }
 
 // vet takes what is good of an answer, once the verdict on its key is known.
-func (t *Trust) vet(f *forwarded, answer *peer.Tell) {
-	head := t.atlas.Head(f.ask.Address)
+func (fw *forwarder) vet(f *forwarded, answer *peer.Tell) {
+	head := fw.atlas.Head(f.ask.Address)
 	if f.reply == nil || f.believed {
 		return
 	}
-	if head.Ref != answer.Key || !t.atlas.Live(head.Key) {
-		if tell, whole := t.tell(f.ask, head); whole && t.suffices(f.ask, head) {
-			t.finish(f, tell) // the search for that key has found a better one
+	if head.Ref != answer.Key || !fw.atlas.Live(head.Key) {
+		if tell, whole := fw.prover.tell(f.ask, head); whole && fw.prover.suffices(f.ask, head) {
+			fw.finish(f, tell) // the search for that key has found a better one
 		}
 		return
 	}
-	f.trailless = t.needsTrail(f.ask, head) && !t.atlas.KeepTrail(head.Ref, answer.Proof.Trail)
-	if f.trailless && t.endsChain(f.ask, head) {
+	f.trailless = fw.prover.needsTrail(f.ask, head) && !fw.atlas.KeepTrail(head.Ref, answer.Proof.Trail)
+	if f.trailless && fw.prover.endsChain(f.ask, head) {
 		return
 	}
-	f.believed, f.census, f.moves = true, answer.Census, t.vetMoves(answer)
+	f.believed, f.census, f.moves = true, answer.Census, fw.vetMoves(answer)
 	if answer.Proof.Checkpoint != nil {
-		if checked, err := t.env.Net.CheckCheckpoint(t.env.Now, *answer.Proof.Checkpoint); err == nil {
+		if checked, err := fw.env.Net.CheckCheckpoint(fw.env.Now, *answer.Proof.Checkpoint); err == nil {
 			f.checkpoint = &checked
 		}
 	}
-	if !t.answerFromArchive(f) {
-		t.press(f, 0)
+	if !fw.answerFromArchive(f) {
+		fw.press(f, 0)
 	}
-}
-
-// needsTrail reports whether an asker can come to trust a head only by a trail that this node lacks.
-func (t *Trust) needsTrail(ask *peer.Ask, head chain.Trusted) bool {
-	if !t.wantsTrail(ask, head.Ref) || t.follows(head.Prefix) {
-		return false
-	}
-	_, whole := t.atlas.Trail(head.Ref)
-	return !whole
-}
-
-// endsChain reports whether the archive shows that the asker is due its last page, which alone bears a trail.
-func (t *Trust) endsChain(ask *peer.Ask, head chain.Trusted) bool {
-	page, archived := t.atlas.Prove(head.Ref, ask.Known)
-	return archived && atlas.LastPage(&page)
 }
 
 // answerFromArchive replies, and reports whether the node held all that it took.
-func (t *Trust) answerFromArchive(f *forwarded) bool {
-	head := t.atlas.Head(f.ask.Address)
-	if _, archived := t.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) {
+func (fw *forwarder) answerFromArchive(f *forwarded) bool {
+	head := fw.atlas.Head(f.ask.Address)
+	if _, archived := fw.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) {
 		return false
 	}
-	if f.trailless && t.needsTrail(f.ask, head) && t.endsChain(f.ask, head) {
+	if f.trailless && fw.prover.needsTrail(f.ask, head) && fw.prover.endsChain(f.ask, head) {
 		f.believed = false // the history has shown that the answer should have had a trail
 		return false
 	}
-	tell, _ := t.tell(f.ask, head)
+	tell, _ := fw.prover.tell(f.ask, head)
 	if atlas.LastPage(&tell.Proof) {
 		if f.checkpoint != nil {
 			tell.Proof.Checkpoint = new(f.checkpoint.Get())
 		}
-		if f.census != nil && f.census.Hash(t.env.Net) == head.Census {
+		if f.census != nil && f.census.Hash(fw.env.Net) == head.Census {
 			tell.Census, tell.Moves = f.census, f.moves
 		}
 	}
-	t.finish(f, tell)
+	fw.finish(f, tell)
 	return true
 }
 
 // askPast asks for the page of history before the oldest key that the archive holds.
-func (t *Trust) askPast(f *forwarded, attempt int) {
+func (fw *forwarder) askPast(f *forwarded, attempt int) {
 	question := f.question
-	gap, _ := t.atlas.Gap(t.atlas.Head(f.ask.Address).Ref)
+	gap, _ := fw.atlas.Gap(fw.atlas.Head(f.ask.Address).Ref)
 	ask := &peer.AskHistory{Key: gap, Since: oldestBefore(f.ask.Known, gap)}
-	t.relay.Send(f.ask.Address, ask, t.widening(attempt), func(answer *peer.Answer) {
+	fw.relay.Send(f.ask.Address, ask, fw.widening(attempt), func(answer *peer.Answer) {
 		if f.reply == nil {
 			return
 		}
-		steps := t.takePast(gap, answer)
-		t.chargeFor(f, time.Duration(steps)*stepWork)
+		steps := fw.archive.takePast(gap, answer)
+		fw.chargeFor(f, time.Duration(steps)*stepWork)
 		switch {
-		case t.answerFromArchive(f):
+		case fw.answerFromArchive(f):
 		case steps >= chain.PageLinks/2 && f.question == question: // a relay must not make the chain trickle in
 			f.steps += steps
-			t.press(f, attempt)
+			fw.press(f, attempt)
 		default:
-			t.doubt(f, question, attempt)
+			fw.retry(f, question, attempt)
 		}
 	})
 }
 
 // chargeFor charges an asker's host. A client's calls pay too, but the fetch must slow down even if it makes no more.
-func (t *Trust) chargeFor(f *forwarded, work time.Duration) {
+func (fw *forwarder) chargeFor(f *forwarded, work time.Duration) {
 	if f.cause.Host.Local() {
 		return
 	}
-	t.backfilling.Charge(t.env.Now, f.cause.Host, work)
-	t.env.Charges = append(t.env.Charges, quota.Charge{Host: f.cause.Host, Work: work, Call: uint64(f.cause.Call)})
-}
-
-// takePast archives an answer's steps, and returns how many there were if they close a gap.
-func (t *Trust) takePast(gap chain.Ref, answer *peer.Answer) int {
-	history, ok := peer.DecodeAs[*peer.History](answer.Body)
-	if !ok {
-		return 0
-	}
-	if t.backfilled >= maxBackfilled {
-		t.startPruning()
-	}
-	if err := t.atlas.Backfill(history.Steps); err != nil {
-		t.env.Reject("history", err)
-		return 0
-	}
-	t.backfilled += len(history.Steps)
-	before, open := t.atlas.Gap(gap)
-	if !open {
-		return len(history.Steps)
-	}
-	return int(min(gap.Generation-before.Generation, chain.PageLinks))
+	fw.backfilling.Charge(fw.env.Now, f.cause.Host, work)
+	fw.env.Charges = append(fw.env.Charges, quota.Charge{Host: f.cause.Host, Work: work, Call: uint64(f.cause.Call)})
 }
 
 // oldestBefore returns the lowest generation among an asker's heads that lie behind a key, or zero.

@@ -24,70 +24,81 @@ const (
 	refreshBits = 10
 )
 
-// planRefresh sets the timer for this member's next turn.
-func (t *Trust) planRefresh() {
-	own, serving := t.atlas.Serving()
-	if !serving || t.refreshing.Running() {
+// refresher takes this member's turns at renewing the table.
+type refresher struct {
+	view
+	fetcher *fetcher
+	table   *Table
+
+	timer   env.Timer
+	started time.Time // the node
+}
+
+// plan sets the timer for this member's next turn.
+func (r *refresher) plan() {
+	own, serving := r.atlas.Serving()
+	if !serving || r.timer.Running() {
 		return
 	}
-	turn := max(t.env.Net.Params.Renewal/turnsPerRenewal, leastTurn)
+	turn := max(r.env.Net.Params.Renewal/turnsPerRenewal, leastTurn)
 	cycle := turn * time.Duration(len(own.Roster))
 	// By its key's birth and not by the hour, so that the sections do not all poll at once.
-	start := own.Birth.Add(turn * time.Duration(1+(own.Roster.Seat(t.env.Self.Key)+int(own.Ref.ID[0]))%len(own.Roster)))
-	wait := cycle - (t.env.Now.Sub(start)%cycle+cycle)%cycle
-	if t.env.Now.Add(wait).Sub(t.started) < cycle {
+	start := own.Birth.Add(turn * time.Duration(1+(own.Roster.Seat(r.env.Self.Key)+int(own.Ref.ID[0]))%len(own.Roster)))
+	wait := cycle - (r.env.Now.Sub(start)%cycle+cycle)%cycle
+	if r.env.Now.Add(wait).Sub(r.started) < cycle {
 		wait += cycle // a section that comes back from an outage has mail to deliver first
 	}
-	t.env.Set(&t.refreshing, wait, t.refresh)
+	r.env.Set(&r.timer, wait, r.refresh)
 }
 
 // due reports whether an entry will soon expire, or soon be too many links behind its section.
-func (t *Trust) due(e chain.TableEntry, head chain.Trusted) bool {
-	params := &t.env.Net.Params
-	return t.env.Now.Sub(e.Birth) > max(params.Lifetime-2*params.Renewal, params.Lifetime/2) || head.Generation > e.Generation+table.MaxLinks/2
+func (r *refresher) due(e chain.TableEntry, head chain.Trusted) bool {
+	params := &r.env.Net.Params
+	return r.env.Now.Sub(e.Birth) > max(params.Lifetime-2*params.Renewal, params.Lifetime/2) || head.Generation > e.Generation+table.MaxLinks/2
 }
 
-// refresh polls the sections whose entries are due, unless mail has just brought their keys, and then has those certified.
-func (t *Trust) refresh() {
-	defer t.planRefresh()
-	if _, serving := t.atlas.Serving(); !serving || t.env.Busy() {
+// refresh polls the sections whose entries are due, unless mail has just brought their keys, and then has those
+// certified.
+func (r *refresher) refresh() {
+	defer r.plan()
+	if _, serving := r.atlas.Serving(); !serving || r.env.Busy() {
 		return
 	}
-	places := t.duePlaces()
+	places := r.duePlaces()
 	if len(places) == 0 {
 		return
 	}
 	for _, place := range places {
-		if t.atlas.Overdue(t.atlas.Head(place).Key) {
-			t.Poll(place, nil)
+		if r.atlas.Overdue(r.atlas.Head(place).Key) {
+			r.fetcher.poll(place, nil)
 		}
 	}
-	t.env.Set(new(env.Timer), 2*t.patience(), func() {
+	r.env.Set(new(env.Timer), 2*r.answerTimeout(), func() {
 		var heads []chain.Trusted
 		for _, place := range places {
-			if head := t.atlas.Head(place); t.atlas.Counts(head.Ref) {
+			if head := r.atlas.Head(place); r.atlas.Counts(head.Ref) {
 				heads = append(heads, head)
 			}
 		}
-		t.env.Log.Debug("renewing entries of the table", "count", len(heads))
-		t.renewAll(heads)
+		r.env.Log.Debug("renewing entries of the table", "count", len(heads))
+		r.table.renewAll(heads)
 	})
 }
 
 // duePlaces returns an address in each of some sections whose entries are due. They
 // are drawn by lot, so that sections which do not answer cannot use up every turn.
-func (t *Trust) duePlaces() (places []address.Address) {
+func (r *refresher) duePlaces() (places []address.Address) {
 	var lot address.Address
-	binary.BigEndian.PutUint64(lot[:], t.env.Rand.Uint64())
-	entries, _ := t.atlas.Table.Live().Overlapping(lot.Prefix(max(t.atlas.Own().Prefix.Len()-refreshBits, 0)))
-	for _, i := range t.env.Rand.Perm(len(entries)) {
+	binary.BigEndian.PutUint64(lot[:], r.env.Rand.Uint64())
+	entries, _ := r.atlas.Table.Live().Overlapping(lot.Prefix(max(r.atlas.Own().Prefix.Len()-refreshBits, 0)))
+	for _, i := range r.env.Rand.Perm(len(entries)) {
 		e := entries[i]
-		for _, head := range t.atlas.Heads(e.Prefix) {
-			if len(places) == refreshBatch || !t.due(e, head) {
+		for _, head := range r.atlas.Heads(e.Prefix) {
+			if len(places) == refreshBatch || !r.due(e, head) {
 				continue
 			}
-			place, ok := t.place(head)
-			if held, _ := t.atlas.Table.At(place); ok && held.Equal(e) {
+			place, ok := r.place(head)
+			if held, _ := r.atlas.Table.At(place); ok && held.Equal(e) {
 				places = append(places, place)
 			}
 		}
@@ -97,12 +108,12 @@ func (t *Trust) duePlaces() (places []address.Address) {
 
 // renewAll asks for one certificate for some keys. If that fails it asks for
 // each alone, since one key that the others cannot confirm must not hold up the rest.
-func (t *Trust) renewAll(keys []chain.Trusted) {
+func (t *Table) renewAll(keys []chain.Trusted) {
 	batch := &petition{keys: keys}
-	t.canvass(batch)
-	t.env.Set(&batch.timer, 2*t.patience(), func() {
-		_, unfinished := t.vouching[batch.digest]
-		delete(t.vouching, batch.digest)
+	t.collect(batch)
+	t.env.Set(&batch.timer, 2*t.answerTimeout(), func() {
+		_, unfinished := t.drafts[batch.digest]
+		delete(t.drafts, batch.digest)
 		for i := 0; unfinished && len(keys) > 1 && i < len(keys); i++ {
 			t.renewAll(keys[i : i+1])
 		}

@@ -15,21 +15,28 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Revisions of the network file spread by anti-entropy. Every greeting and
+// Revisions of the network file spread by anti-entropy. Every Hello and
 // question names its sender's latest, and is answered with any that follow.
 
 const warnEvery = 24 * time.Hour
 
-func (t *Trust) offerRevisions(to quorum.PublicKey, latest quorum.Hash) {
-	if revisions := t.env.Net.RevisionsAfter(latest); len(revisions) > 0 {
-		t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: revisions})
+// Revisions takes revisions of the network file, passes on their rivals, and warns when one is due.
+type Revisions struct {
+	view
+	warned   time.Time // when the operator was last warned
+	warnedOf uint64    // and of which revision
+}
+
+func (v *view) offerRevisions(to quorum.PublicKey, latest quorum.Hash) {
+	if revisions := v.env.Net.RevisionsAfter(latest); len(revisions) > 0 {
+		v.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: revisions})
 	}
 }
 
-// rivalRevisions returns what a greeting says of those.
-func (t *Trust) rivalRevisions() *quorum.Hash {
+// rivalsDigest returns what a Hello says of the rival revisions that the node holds.
+func (r *Revisions) rivalsDigest() *quorum.Hash {
 	var numbers []byte
-	for _, rival := range t.atlas.RivalRevisions() {
+	for _, rival := range r.atlas.RivalRevisions() {
 		numbers = binary.BigEndian.AppendUint64(numbers, rival.Number)
 	}
 	if numbers == nil {
@@ -40,49 +47,50 @@ func (t *Trust) rivalRevisions() *quorum.Hash {
 
 // offerRival passes on a rival that a peer may not have seen. The real
 // revision goes first, since a peer that lacked it would take the rival in its place.
-func (t *Trust) offerRival(to quorum.PublicKey, hello *peer.Hello) {
-	rivals := t.atlas.RivalRevisions()
-	if len(rivals) == 0 || hello.Rivals != nil && *hello.Rivals == *t.rivalRevisions() {
+func (r *Revisions) offerRival(to quorum.PublicKey, hello *peer.Hello) {
+	rivals := r.atlas.RivalRevisions()
+	if len(rivals) == 0 || hello.Rivals != nil && *hello.Rivals == *r.rivalsDigest() {
 		return
 	}
 	// An operator may have put the node back to a file that ends before the rival.
-	rival, held := rivals[t.env.Rand.IntN(len(rivals))], t.env.Net.Revisions()
-	if hello.Revision == t.env.Net.LatestID() && rival.Number <= t.env.Net.Latest().Number {
-		t.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: []chain.Revision{held[rival.Number-2], rival}})
+	rival, held := rivals[r.env.Rand.IntN(len(rivals))], r.env.Net.Revisions()
+	if hello.Revision == r.env.Net.LatestID() && rival.Number <= r.env.Net.Latest().Number {
+		r.env.Send(chain.Contact{Key: to}, &peer.Revised{Revisions: []chain.Revision{held[rival.Number-2], rival}})
 	}
 }
 
 // Revised takes revisions from a peer.
-func (t *Trust) Revised(m *peer.Revised) {
-	if err := t.atlas.Revise(m.Revisions); err != nil {
-		t.env.Reject("revision", err)
+func (r *Revisions) Revised(m *peer.Revised) {
+	if err := r.atlas.Revise(m.Revisions); err != nil {
+		r.env.Reject("revision", err)
 	}
 }
 
 // Revise takes revisions from an operator.
-func (t *Trust) Revise(id call.ID, request call.Revise) {
-	switch err := t.atlas.Revise(request.Revisions); {
+func (r *Revisions) Revise(id call.ID, request call.Revise) {
+	switch err := r.atlas.Revise(request.Revisions); {
 	case errors.Is(err, chain.ErrInvalid):
-		t.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
+		r.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
 	case err != nil:
-		t.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrConflict, err))
+		r.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrConflict, err))
 	default:
-		t.env.Reply(id, call.Done{}, true)
+		r.env.Reply(id, call.Done{}, true)
 	}
 }
 
-// Warn tells the operator, once a day, if the network file is about to keep everyone from joining, or keeps this node from it.
-func (t *Trust) Warn() {
-	terms := t.env.Net.Latest()
-	due, old := terms.Due(t.env.Now), terms.Excludes(wire.Version)
-	if (!due && !old) || (t.warnedOf == terms.Number && t.env.Now.Sub(t.warned) < warnEvery) {
+// Warn tells the operator, once a day, if the network file is about to keep everyone from joining, or keeps this node
+// from it.
+func (r *Revisions) Warn() {
+	terms := r.env.Net.Latest()
+	due, old := terms.Due(r.env.Now), terms.Excludes(wire.Version)
+	if (!due && !old) || (r.warnedOf == terms.Number && r.env.Now.Sub(r.warned) < warnEvery) {
 		return
 	}
-	t.warned, t.warnedOf = t.env.Now, terms.Number
+	r.warned, r.warnedOf = r.env.Now, terms.Number
 	if due {
-		t.env.Log.Warn("the network file needs a new revision: nobody can join once it has expired", "number", terms.Number, "expires", terms.Expires)
+		r.env.Log.Warn("the network file needs a new revision: nobody can join once it has expired", "number", terms.Number, "expires", terms.Expires)
 	}
 	if old {
-		t.env.Log.Error("this program is too old to join the network: upgrade it", "its wire format", wire.Version, "needed", terms.LeastWire)
+		r.env.Log.Error("this program is too old to join the network: upgrade it", "its wire format", wire.Version, "needed", terms.LeastWire)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/env"
@@ -27,6 +26,35 @@ const (
 	maxWalked = 4096
 )
 
+// Table is a node's part in getting distant keys into its section's table.
+type Table struct {
+	view
+	fetcher *fetcher
+	archive *archive
+
+	petitions map[quorum.Hash]*petition   // by key
+	drafts    map[quorum.Hash]*tableDraft // by digest
+	recalls   map[quorum.Hash]*recall     // by the key after the gap
+	walked    map[quorum.Hash]bool        // the keys whose walks were good, since the table last moved
+	unlisted  *env.Waitlist               // all that waits for the table to move
+}
+
+func newTable(v view, f *fetcher, a *archive, unlisted *env.Waitlist) *Table {
+	return &Table{
+		view: v, fetcher: f, archive: a, unlisted: unlisted,
+		petitions: map[quorum.Hash]*petition{},
+		drafts:    map[quorum.Hash]*tableDraft{},
+		recalls:   map[quorum.Hash]*recall{},
+	}
+}
+
+// tableDraft is a table certificate whose signatures are being collected.
+type tableDraft struct {
+	by          chain.Ref
+	certificate *chain.TableCertificate
+	tally       *quorum.Tally
+}
+
 // petition is this node's wish to have some keys in the table.
 type petition struct {
 	keys    []chain.Trusted // which the verifier has accepted
@@ -34,25 +62,25 @@ type petition struct {
 	itself  bool            // it is not enough that the table admits the key: a client needs it there
 	until   time.Time
 	pressed int                // how often, if it is for one key
-	hinted  []quorum.PublicKey // fellows who have been asked for their proof
+	hinted  []quorum.PublicKey // members who have been asked for their proof
 	digest  quorum.Hash        // of the certificate being gathered
 	timer   env.Timer
 }
 
-// Admit is Await for a key whose attestation is to be stored: it also waits until the table admits the key.
-func (t *Trust) Admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
-	t.Await(ref, hint, func() {
+// admit fetches a key, has it certified if it is too far from the table, and then runs then.
+func (t *Table) admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
+	t.fetcher.await(ref, hint, func() {
 		key, err := t.atlas.Key(t.env.Now, ref)
 		if err != nil || !errors.Is(t.atlas.Table.Admits(key), table.ErrUnlisted) {
 			then()
 			return
 		}
-		t.env.Wait(&t.unlisted, func() { t.Admit(ref, hint, then) })
-		if !t.fellow(hint) || hint == t.env.Self.Key {
-			t.petition(key, t.scoutsTurn(key)).until = t.wantedUntil()
+		t.env.Wait(t.unlisted, func() { t.admit(ref, hint, then) })
+		if !t.inRoster(hint) || hint == t.env.Self.Key {
+			t.petition(key, t.delegatesTurn(key)).until = t.wantedUntil()
 			return
 		}
-		// A fellow that has stored the attestation can show why it may.
+		// A member that has stored the attestation can show why it may.
 		p := t.petition(key, t.petitionTurn())
 		if p.until = t.wantedUntil(); !slices.Contains(p.hinted, hint) {
 			p.hinted = append(p.hinted, hint)
@@ -61,10 +89,11 @@ func (t *Trust) Admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
 	})
 }
 
-// Readmit asks for a key to be admitted even if the table has passed it, as long as it is live. That is only for mail that an
-// evicted member brings back, which its source will not certify again. Every member asks, so each waits for its turn.
-func (t *Trust) Readmit(ref chain.Ref, hint quorum.PublicKey) {
-	t.Await(ref, hint, func() {
+// readmit asks for a key to be admitted even if the table has passed it, as long as it is live. That is only for mail
+// that an evicted member brings back, which its source will not certify again. Every member asks, so each waits for its
+// turn.
+func (t *Table) readmit(ref chain.Ref, hint quorum.PublicKey) {
+	t.fetcher.await(ref, hint, func() {
 		if key, ok := t.atlas.Lookup(ref.ID); ok && t.atlas.Live(key.Key) && errors.Is(t.atlas.Table.Admits(key), table.ErrUnlisted) {
 			p := t.petition(key, t.turnOf(Rank(t.atlas.Own().Roster, t.env.Self.Key, hint)))
 			p.former, p.until = true, t.wantedUntil()
@@ -72,33 +101,40 @@ func (t *Trust) Readmit(ref chain.Ref, hint quorum.PublicKey) {
 	})
 }
 
+// awaitListing asks for a key to get an entry of its own, which a client needs. It runs then when the table next moves.
+func (t *Table) awaitListing(key chain.Trusted, then func()) {
+	t.env.Wait(t.unlisted, then)
+	p := t.petition(key, 0)
+	p.itself, p.until = true, t.env.Now.Add(petitionFor)
+}
+
 // wantedUntil is until when a petition that is needed now is pressed. It must get its turn.
-func (t *Trust) wantedUntil() time.Time { return t.env.Now.Add(max(petitionFor, 2*t.petitionTurn())) }
+func (t *Table) wantedUntil() time.Time { return t.env.Now.Add(max(petitionFor, 2*t.petitionTurn())) }
 
 // petitionTurn is how long a petition is given, this node's or another's. On full machines the walks take a while.
-func (t *Trust) petitionTurn() time.Duration {
+func (t *Table) petitionTurn() time.Duration {
 	if t.env.Lagging() {
 		return max(t.turnOf(1), t.env.Timeout()*3/2)
 	}
 	return t.turnOf(1)
 }
 
-// scoutsTurn is how long this node leaves the petition for a key to the scout.
-func (t *Trust) scoutsTurn(key chain.Trusted) time.Duration {
-	if _, other := t.scout(key, 0); other {
+// delegatesTurn is how long this node leaves the petition for a key to the delegate.
+func (t *Table) delegatesTurn(key chain.Trusted) time.Duration {
+	if _, other := t.delegate(key, 0); other {
 		return t.petitionTurn()
 	}
 	return 0
 }
 
 // passed reports whether a key is live, and has a successor here, though the table holds a later one in its place.
-func (t *Trust) passed(key chain.Trusted) bool {
+func (t *Table) passed(key chain.Trusted) bool {
 	_, succeeded := t.atlas.Successor(key.Ref.ID)
 	return succeeded && t.atlas.Live(key.Key) && t.atlas.Table.Live().Covers(key.Entry())
 }
 
 // petition returns the petition for a key. A new one is pressed after some time, if it is wanted by then.
-func (t *Trust) petition(key chain.Trusted, after time.Duration) *petition {
+func (t *Table) petition(key chain.Trusted, after time.Duration) *petition {
 	p, ok := t.petitions[key.Ref.ID]
 	if !ok {
 		p = &petition{keys: []chain.Trusted{key}}
@@ -109,20 +145,20 @@ func (t *Trust) petition(key chain.Trusted, after time.Duration) *petition {
 }
 
 // renew presses a petition for one key until the table admits that, or nobody wants it any more.
-func (t *Trust) renew(p *petition) {
+func (t *Table) renew(p *petition) {
 	key := p.keys[0]
 	if t.env.Now.After(p.until) || t.atlas.Table.Admits(key) == nil && (!p.itself || t.listsLive(key)) {
 		delete(t.petitions, key.Ref.ID)
-		delete(t.vouching, p.digest)
+		delete(t.drafts, p.digest)
 		return
 	}
 	p.hinted, p.pressed = nil, p.pressed+1
 	t.env.Set(&p.timer, t.env.Jitter(t.petitionTurn()), func() { t.renew(p) })
-	t.canvass(p)
+	t.collect(p)
 }
 
-// canvass asks the members to sign for a petition's keys. Those who have signed the same before are not asked again.
-func (t *Trust) canvass(p *petition) {
+// collect asks the members to sign for a petition's keys. Those who have signed the same before are not asked again.
+func (t *Table) collect(p *petition) {
 	own, serving := t.atlas.Serving()
 	if !serving {
 		return
@@ -131,26 +167,26 @@ func (t *Trust) canvass(p *petition) {
 	if len(draft.Entries) == 0 {
 		return
 	}
-	if digest := draft.Digest(t.env.Net); digest != p.digest || t.vouching[digest] == nil {
-		delete(t.vouching, p.digest)
+	if digest := draft.Digest(t.env.Net); digest != p.digest || t.drafts[digest] == nil {
+		delete(t.drafts, p.digest)
 		p.digest = digest
-		t.vouching[digest] = &vouching{by: own.Ref, table: draft, tally: t.env.Net.NewTally(own.Roster, digest)}
+		t.drafts[digest] = &tableDraft{by: own.Ref, certificate: draft, tally: t.env.Net.NewTally(own.Roster, digest)}
 	}
-	signed := t.vouching[p.digest].tally.Seats()
+	signed := t.drafts[p.digest].tally.Seats()
 	silent := slices.DeleteFunc(slices.Clone(own.Members), func(node chain.Node) bool {
 		return signed.Has(own.Roster.Seat(node.Key)) || t.spared(p, node.Key)
 	})
 	t.env.SendAll(silent, &peer.AskEntries{By: own.Ref, Entries: draft.Entries, Former: p.former})
-	t.VouchVote(t.env.Self.Key, &peer.VouchVote{For: p.digest, Signature: t.env.Sign(p.digest)})
+	t.count(t.env.Self.Key, &peer.VouchVote{For: p.digest, Signature: t.env.Sign(p.digest)})
 }
 
 // ends returns the entries at which the walks to a petition's keys end, as far as they fit in a certificate.
-func (t *Trust) ends(p *petition) (entries []chain.TableEntry) {
+func (t *Table) ends(p *petition) (entries []chain.TableEntry) {
 	if p.former && t.passed(p.keys[0]) {
 		return []chain.TableEntry{p.keys[0].Entry()}
 	}
 	for _, key := range p.keys {
-		for _, e := range t.walk(key, func() { t.canvass(p) }) {
+		for _, e := range t.walk(key, func() { t.collect(p) }) {
 			if len(entries) < chain.MaxTableEntries && !slices.ContainsFunc(entries, e.Equal) {
 				entries = append(entries, e)
 			}
@@ -160,7 +196,7 @@ func (t *Trust) ends(p *petition) (entries []chain.TableEntry) {
 }
 
 // walk is Table.Walk. If links are missing it fetches them, and runs again once some have come.
-func (t *Trust) walk(key chain.Trusted, again func()) []chain.TableEntry {
+func (t *Table) walk(key chain.Trusted, again func()) []chain.TableEntry {
 	entries, err := t.atlas.Table.Walk(key)
 	var gap *table.GapError
 	switch {
@@ -173,7 +209,7 @@ func (t *Trust) walk(key chain.Trusted, again func()) []chain.TableEntry {
 }
 
 // AskEntries signs a table certificate, once this node has walked from its table to every key in it.
-func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
+func (t *Table) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 	again := func() { t.AskEntries(from, m) }
 	own, serving := t.atlas.Serving()
 	switch {
@@ -207,7 +243,7 @@ func (t *Trust) AskEntries(from quorum.PublicKey, m *peer.AskEntries) {
 
 // checked reports whether the walk to a key is good. That is remembered
 // until the table moves, since a few bytes can ask for a long walk again.
-func (t *Trust) checked(key chain.Trusted, again func()) bool {
+func (t *Table) checked(key chain.Trusted, again func()) bool {
 	if !t.walked[key.Ref.ID] && len(t.walk(key, again)) == 0 {
 		return false
 	}
@@ -220,20 +256,20 @@ func (t *Trust) checked(key chain.Trusted, again func()) bool {
 
 // awaitEntries fetches, side by side, the live keys that are not accepted yet, and reports whether
 // there are any. The others in a certificate are siblings on the way, which come with those.
-func (t *Trust) awaitEntries(entries []chain.TableEntry, hint quorum.PublicKey, then func()) (waiting bool) {
+func (t *Table) awaitEntries(entries []chain.TableEntry, hint quorum.PublicKey, then func()) (waiting bool) {
 	for _, e := range entries {
 		_, err := t.atlas.Key(t.env.Now, e.Ref)
 		if !atlas.Missing(err) || t.env.Now.Sub(e.Birth) >= t.env.Net.Params.Lifetime {
 			continue
 		}
-		t.Await(e.Ref, hint, then)
+		t.fetcher.await(e.Ref, hint, then)
 		then, waiting = func() {}, true
 	}
 	return waiting
 }
 
-// showTable tells a fellow that has missed a certificate what the table holds in place of some entries.
-func (t *Trust) showTable(to quorum.PublicKey, entries []chain.TableEntry) {
+// showTable tells a member that has missed a certificate what the table holds in place of some entries.
+func (t *Table) showTable(to quorum.PublicKey, entries []chain.TableEntry) {
 	var ids []quorum.Hash
 	for _, e := range entries {
 		if held, ok := t.atlas.Table.At(e.Prefix.First()); ok && held.Compare(e) >= 0 {
@@ -243,9 +279,9 @@ func (t *Trust) showTable(to quorum.PublicKey, entries []chain.TableEntry) {
 	t.AskListed(to, &peer.AskListed{IDs: ids})
 }
 
-// spareWalk shows the table's key to a fellow that asks for a chain which the section has already walked.
+// spareWalk shows the table's key to a member that asks for a chain which the section has already walked.
 // The answer to its question can then start there.
-func (t *Trust) spareWalk(to quorum.PublicKey, ask *peer.Ask) {
+func (t *Table) spareWalk(to quorum.PublicKey, ask *peer.Ask) {
 	head := t.atlas.Head(ask.Address).Ref
 	near := func(known chain.Ref) bool {
 		return known.Prefix.Contains(ask.Address) && known.Generation+table.MaxLinks >= head.Generation
@@ -259,9 +295,29 @@ func (t *Trust) spareWalk(to quorum.PublicKey, ask *peer.Ask) {
 	}
 }
 
+// count takes a member's signature, and reports whether it is for a table certificate that is being collected.
+func (t *Table) count(from quorum.PublicKey, m *peer.VouchVote) bool {
+	own := t.atlas.Own()
+	d, ok := t.drafts[m.For]
+	if !ok || d.by != own.Ref || !own.Roster.Has(from) {
+		return ok
+	}
+	d.tally.Add(from, m.Signature)
+	if certificate, whole := d.tally.Certificate(own.Roster.Quorum()); whole {
+		t.certify(m.For, d.certificate, certificate)
+	}
+	return true
+}
+
+// dropStaleDrafts forgets the signatures that were collected under an earlier key of the section.
+func (t *Table) dropStaleDrafts() {
+	own := t.atlas.Own().Ref
+	maps.DeleteFunc(t.drafts, func(_ quorum.Hash, d *tableDraft) bool { return d.by != own })
+}
+
 // certify hands round a table certificate that a quorum has signed.
-func (t *Trust) certify(name quorum.Hash, draft *chain.TableCertificate, certificate quorum.Certificate) {
-	delete(t.vouching, name)
+func (t *Table) certify(name quorum.Hash, draft *chain.TableCertificate, certificate quorum.Certificate) {
+	delete(t.drafts, name)
 	draft.Certificate = certificate
 	m := &peer.Listed{By: t.atlas.Own().Ref, Proof: table.Proof{Certificates: []chain.TableCertificate{*draft}}}
 	t.env.SendAll(t.atlas.Own().Nodes(), m)
@@ -269,7 +325,7 @@ func (t *Trust) certify(name quorum.Hash, draft *chain.TableCertificate, certifi
 }
 
 // AskListed shows a node of the section how some keys follow from the table.
-func (t *Trust) AskListed(from quorum.PublicKey, m *peer.AskListed) {
+func (t *Table) AskListed(from quorum.PublicKey, m *peer.AskListed) {
 	own := t.atlas.Own()
 	if _, listed := own.Find(from); !listed {
 		return
@@ -279,8 +335,8 @@ func (t *Trust) AskListed(from quorum.PublicKey, m *peer.AskListed) {
 	}
 }
 
-// Listed takes a fellow's certificate or proof, and asks for the keys that it names and does not give.
-func (t *Trust) Listed(from quorum.PublicKey, m *peer.Listed) {
+// Listed takes a member's certificate or proof, and asks for the keys that it names and does not give.
+func (t *Table) Listed(from quorum.PublicKey, m *peer.Listed) {
 	own := t.atlas.Own()
 	_, listed := own.Find(from)
 	switch {
@@ -293,21 +349,17 @@ func (t *Trust) Listed(from quorum.PublicKey, m *peer.Listed) {
 	}
 }
 
-// awaitsTable reports whether the section's root, which is on its way, will spare the node a long walk to the key at an address.
-func (t *Trust) awaitsTable(place address.Address) bool {
-	if t.atlas.Table.Based() || !t.atlas.Settled() || !t.atlas.TrustsTable() {
-		return false
-	}
-	return !t.atlas.Live(t.atlas.Head(place).Key)
+// moved lets all that waits for keys look again.
+func (t *Table) moved() {
+	t.walked = nil
+	t.env.Resume(t.unlisted)
+	t.fetcher.resumeOvertaken()
 }
 
-// tableMoved lets all that waits for keys look again.
-func (t *Trust) tableMoved() {
-	t.walked = nil
-	t.env.Resume(&t.unlisted)
-	for _, head := range slices.SortedFunc(maps.Keys(t.fetches), address.Prefix.Compare) {
-		if f, running := t.fetches[head]; running && t.atlas.Head(f.asking.place).Ref != f.beyond {
-			t.resume(f)
-		}
-	}
+// listsLive reports whether the table holds a head, or only entries at its addresses that will be live at any client.
+func (t *Table) listsLive(head chain.Trusted) bool {
+	params := &t.env.Net.Params
+	entries, _ := t.atlas.Table.Live().Overlapping(head.Prefix)
+	expiring := func(e chain.TableEntry) bool { return t.env.Now.Sub(e.Birth) >= params.Lifetime-params.Skew }
+	return t.atlas.Table.Holds(head.Entry()) || !slices.ContainsFunc(entries, expiring)
 }

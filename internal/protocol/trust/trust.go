@@ -4,12 +4,23 @@
 // and is sent the difference. Nothing else could promise that a receiver that
 // has caught up gets no link twice.
 //
-// A section walks a long chain once, and on full machines fetches it once too: see scout.go. Its members then certify the key for the section's table,
-// from which those who come later take it. They renew the table's entries before those expire.
+// A section walks a long chain once, and on full machines fetches it once too: see delegate.go. Its members then
+// certify the key for the section's table, from which those who come later take it. They renew the table's entries
+// before those expire.
+//
+// Calls go down this list:
+//
+//	Trust                            follows the neighbourhood, and is the way in for other packages
+//	Server, refresher                answer questions; renew the table
+//	forwarder, clockCheck            ask other sections, or the anchors, on another's behalf
+//	Table, Vouches, Anchor           sign for keys
+//	fetcher                          gets the keys that the node lacks
+//	Checkpoints, History, archive,
+//	censusCache, Revisions, Forks    call no other part
 package trust
 
 import (
-	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,89 +31,122 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/directory"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
-	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Trust is one node's part in spreading keys.
+// Trust follows the node's own section and its neighbours, by exchanging Hellos with their nodes.
+// It also holds the package's other parts. None of them calls back into it.
 type Trust struct {
-	env   *env.Env
-	atlas *atlas.Atlas
-	relay *relay.Relay
-	moves *directory.Directory
-	seeds []chain.Contact
+	view
 
-	fetches  map[address.Prefix]*fetch
-	listings map[address.Prefix]listing
-	vouching map[quorum.Hash]*vouching
-	cosigning
-	ancestry
-	checking   map[quorum.Hash]*checkpointing
-	challenges [bands]band
-	// petitions are for the keys that mail waits for, which is on the list unlisted.
-	petitions  map[quorum.Hash]*petition
-	unlisted   env.Waitlist
-	walked     map[quorum.Hash]bool
-	refreshing env.Timer
-	pruning    env.Timer
-	started    time.Time
-	// fetching has the places of the fetches for distant sections that known nodes want, and fetchingFar those that only strangers do.
-	// forwarding has those of the questions being routed for others.
-	fetching, fetchingFar, forwarding *quota.Pool[searcher]
-	owed                              owed
-	forwardingFor                     map[quota.Host]int
-	forwardingCalls                   map[call.ID]*forwarded
-	// backfilling shares out the time that the node gives to fetching history for clients and strangers.
-	backfilling quota.Work[quota.Host]
-	// backfilled counts the distant links fetched for them since the archive was last pruned.
-	backfilled int
+	// Each of these takes its own kinds of message.
+	Server      *Server
+	Table       *Table
+	Vouches     *Vouches
+	History     *History
+	Checkpoints *Checkpoints
+	Anchor      *Anchor
+	Revisions   *Revisions
+	Forks       *Forks
+
+	fetcher   *fetcher
+	censuses  *censusCache
+	refresher *refresher
+	archive   *archive
 
 	seen      map[address.Prefix]bool // the followed sections, when last looked at
-	announced quorum.Hash
-	turn      int // which followed section to poll next
-	recalls   map[quorum.Hash]*recall
-	forksSent time.Time
-	shown     map[address.Prefix]time.Time // when each section was last shown a rival of its key
-	warned    time.Time                    // of a revision of the network file
-	warnedOf  uint64
+	announced quorum.Hash             // the last key of its own that the node has told the neighbours of
+	turn      int                     // which followed section to poll next
 }
 
 // New returns the part. Seeds are asked, with the anchors, when no section's nodes answer.
 func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory, seeds []chain.Contact) *Trust {
-	return &Trust{
-		env: e, atlas: a, relay: r, moves: moves, started: e.Now, turn: e.Rand.IntN(chain.MaxDepth),
-		seeds:     seeds,
-		fetches:   map[address.Prefix]*fetch{},
-		listings:  map[address.Prefix]listing{},
-		vouching:  map[quorum.Hash]*vouching{},
-		petitions: map[quorum.Hash]*petition{},
-		shown:     map[address.Prefix]time.Time{},
-		recalls:   map[quorum.Hash]*recall{},
-		checking:  map[quorum.Hash]*checkpointing{},
+	v := view{env: e, atlas: a, relay: r, moves: moves}
+	t := &Trust{
+		view:        v,
+		History:     &History{view: v},
+		Checkpoints: &Checkpoints{view: v, checking: map[quorum.Hash]*checkpointing{}},
+		Revisions:   &Revisions{view: v},
+		Forks:       &Forks{view: v, shown: map[address.Prefix]time.Time{}},
+		censuses:    &censusCache{view: v, listings: map[address.Prefix]listing{}},
+		archive:     &archive{view: v},
+		turn:        e.Rand.IntN(chain.MaxDepth),
+	}
+	unlisted := new(env.Waitlist)
+	t.fetcher = newFetcher(v, seeds, t.censuses, t.Checkpoints, unlisted)
+	t.Anchor = &Anchor{view: v, fetcher: t.fetcher}
+	t.Vouches = &Vouches{view: v, fetcher: t.fetcher, vouching: map[quorum.Hash]*vouching{}}
+	t.Table = newTable(v, t.fetcher, t.archive, unlisted)
+	t.refresher = &refresher{view: v, fetcher: t.fetcher, table: t.Table, started: e.Now}
+	t.Server = &Server{
+		view: v, fetcher: t.fetcher, censuses: t.censuses, checkpoints: t.Checkpoints, table: t.Table,
+		prover: prover{v}, forwarder: newForwarder(v, t.fetcher, t.archive),
+		clocks: clockCheck{view: v, checkpoints: t.Checkpoints},
+	}
+	return t
+}
 
-		fetching: newPlaces(), fetchingFar: newPlaces(), forwarding: newPlaces(),
-		owed:            owed{places: map[address.Prefix]address.Address{}},
-		forwardingFor:   map[quota.Host]int{},
-		forwardingCalls: map[call.ID]*forwarded{},
-		backfilling:     quota.NewWork[quota.Host](),
+// Await runs then once the verdict on a key is no longer "not yet provable":
+// at once if it is not now, and never if fetching takes too long.
+func (t *Trust) Await(ref chain.Ref, hint quorum.PublicKey, then func()) {
+	t.fetcher.await(ref, hint, then)
+}
+
+// Admit is Await for a key whose attestation is to be stored: it also waits until the table admits the key.
+func (t *Trust) Admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
+	t.Table.admit(ref, hint, then)
+}
+
+// Readmit asks for a live key to be admitted even if the table has passed it.
+func (t *Trust) Readmit(ref chain.Ref, hint quorum.PublicKey) { t.Table.readmit(ref, hint) }
+
+// Poll asks whether anything is new at an address, and runs then, if set, once it has heard.
+func (t *Trust) Poll(place address.Address, then func()) { t.fetcher.poll(place, then) }
+
+// Members returns the nodes that were last known to be members at an address, if any, and when that was.
+func (t *Trust) Members(place address.Address) ([]chain.Node, time.Time) {
+	return t.censuses.members(place)
+}
+
+// Locate asks who the members at an address are, and runs then if it finds out.
+func (t *Trust) Locate(place address.Address, then func()) { t.fetcher.search(place, Persistent, then) }
+
+// LocateWith does so with some effort.
+func (t *Trust) LocateWith(place address.Address, effort Effort, then func()) {
+	t.fetcher.search(place, effort, then)
+}
+
+// Needed reports whether the section may still depend on this node's copy of its history.
+func (t *Trust) Needed() bool { return t.History.needed() }
+
+// Tell takes a direct answer to one of the node's questions.
+func (t *Trust) Tell(from quorum.PublicKey, m *peer.Tell) { t.fetcher.takeTell(from, m) }
+
+// VouchVote takes a member's signature for a table certificate or for a vouch.
+func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {
+	forTable := t.Table.count(from, m)
+	if !forTable {
+		t.Vouches.count(from, m)
 	}
 }
 
 // Changed tells the part that the atlas has.
 func (t *Trust) Changed() {
-	t.spreadForks()
-	t.showRivals()
+	t.Forks.spread()
+	t.Forks.showRivals()
 	if t.atlas.Listed() {
-		t.tableMoved()
+		t.Table.moved()
 	}
 	if !t.atlas.Settled() {
 		return
 	}
 	t.follow()
-	t.planVouches()
-	t.planRefresh()
-	t.mendHistory()
+	t.Vouches.plan()
+	t.Table.dropStaleDrafts()
+	t.refresher.plan()
+	t.History.fillGap()
 	if own, serving := t.atlas.Serving(); serving && t.announced != own.Ref.ID {
 		t.announced = own.Ref.ID
 		t.toNeighbours(t.Greeting(false))
@@ -117,57 +161,12 @@ func (t *Trust) follow() {
 		known := t.seen == nil || t.seen[key.Prefix]
 		switch place, ok := t.place(key); {
 		case ok && t.atlas.CensusOf(key.Key) == nil:
-			t.fetchCensus(place, Nobody)
+			t.fetcher.fetchCensus(place, Nobody)
 		case ok && !known:
-			t.Poll(place, nil)
+			t.fetcher.poll(place, nil)
 		}
 	}
 	t.seen = seen
-}
-
-// place returns an address that a head holds. An old head may have lost some to newer ones.
-func (t *Trust) place(key chain.Trusted) (address.Address, bool) {
-	if t.atlas.Own().Ref == key.Ref {
-		return t.atlas.Home(), true
-	}
-	places := []address.Address{key.Prefix.First()}
-	for _, other := range t.atlas.Heads(key.Prefix) {
-		for p := other.Prefix; p.Len() > key.Prefix.Len(); p = p.Parent() {
-			places = append(places, p.Sibling().First())
-		}
-	}
-	i := slices.IndexFunc(places, func(a address.Address) bool { return t.atlas.Head(a).Ref == key.Ref })
-	return places[max(i, 0)], i >= 0
-}
-
-// toNeighbours sends a message to a few members of each neighbour, such that
-// when every member of this section does so, all of theirs get it.
-func (t *Trust) toNeighbours(m peer.Message) {
-	own := t.atlas.Own()
-	for _, section := range t.atlas.Neighbours() {
-		for _, member := range section.Members {
-			if Rank(own.Roster, t.env.Self.Key, member.Key) == 0 {
-				t.env.Send(member.Contact, m)
-			}
-		}
-	}
-}
-
-// Rank says how many of a roster come before one member, in being the one to tell some node things.
-// It does not go by seats, which shift with every departure, since each new pair costs a handshake.
-func Rank(roster quorum.Roster, member, node quorum.PublicKey) (before int) {
-	if !roster.Has(member) {
-		return len(roster)
-	}
-	affinity := func(key quorum.PublicKey) uint64 {
-		return (binary.BigEndian.Uint64(key[:]) | 1) * (binary.BigEndian.Uint64(node[:]) | 1)
-	}
-	for _, other := range roster {
-		if affinity(other) > affinity(member) {
-			before++
-		}
-	}
-	return before
 }
 
 // Greeting returns the node's Hello.
@@ -176,7 +175,7 @@ func (t *Trust) Greeting(answer bool) *peer.Hello {
 	moves, beside := t.moves.Digests(own.Prefix)
 	return &peer.Hello{
 		Head: own.Ref, Serving: serving, Able: serving || t.atlas.Witnessing() || t.atlas.StandingBy(), Rooted: t.Rooted(own.Ref),
-		Forks: t.atlas.ForkCount(), Answer: answer, Revision: t.env.Net.LatestID(), Rivals: t.rivalRevisions(), Moves: moves, MovesBeside: beside,
+		Forks: t.atlas.ForkCount(), Answer: answer, Revision: t.env.Net.LatestID(), Rivals: t.Revisions.rivalsDigest(), Moves: moves, MovesBeside: beside,
 	}
 }
 
@@ -187,41 +186,42 @@ func (t *Trust) Tick() {
 		return
 	}
 	t.follow()
-	t.planPruning()
-	t.patrol()
-	t.provideForAnchor()
+	t.archive.planPruning()
+	t.Anchor.patrol()
+	t.Checkpoints.provideForAnchor()
 	followed := t.atlas.Followed()
 	t.turn++
 	key := followed[t.turn%len(followed)]
 	section := t.atlas.Section(key)
-	herald := func(member chain.Node) bool { return Rank(section.Roster, member.Key, t.env.Self.Key) == 0 }
+	tellsUs := func(member chain.Node) bool { return Rank(section.Roster, member.Key, t.env.Self.Key) == 0 }
 	if place, ok := t.place(key); ok && t.atlas.Overdue(key.Key) {
-		t.Poll(place, nil) // those we know there may all be gone
+		t.fetcher.poll(place, nil) // those we know there may all be gone
 		if to, ok := t.env.Pick(section.Nodes()); ok {
 			t.env.Send(to, t.Greeting(true)) // or a former reserve may be the only way in, and know no way here
 		}
 	} else if len(section.Members) > 0 && !key.Prefix.Overlaps(t.atlas.Own().Prefix) {
 		// The one that brings this node its section's news, since the two are connected already.
-		t.env.Send(section.Members[max(slices.IndexFunc(section.Members, herald), 0)].Contact, t.Greeting(true))
+		t.env.Send(section.Members[max(slices.IndexFunc(section.Members, tellsUs), 0)].Contact, t.Greeting(true))
 	}
 }
 
 // Greet tells a node that is behind where this one stands.
 func (t *Trust) Greet(to quorum.PublicKey) { t.sendHello(to, t.Greeting(false)) }
 
-// sendHello sends a greeting. One that has left the section goes for good on the strength of it, so it must then be true after a crash too.
+// sendHello sends a Hello. A node that has left the section goes for good on the strength of it, so it must then be
+// true after a crash too.
 func (t *Trust) sendHello(to quorum.PublicKey, hello *peer.Hello) {
-	if _, fellow := t.atlas.Own().Find(to); fellow {
+	if _, ours := t.atlas.Own().Find(to); ours {
 		t.env.Send(chain.Contact{Key: to}, hello)
 	} else {
 		t.env.Promise(chain.Contact{Key: to}, hello)
 	}
 }
 
-// Hello takes a peer's greeting.
+// Hello takes a peer's word of where it stands.
 func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 	t.offerRevisions(from, m.Revision)
-	t.offerRival(from, m)
+	t.Revisions.offerRival(from, m)
 	own := t.atlas.Own()
 	if m.Answer || (m.Head.Prefix.Overlaps(own.Prefix) && m.Head.Generation < own.Generation) {
 		reply := t.Greeting(false)
@@ -231,47 +231,46 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 		t.sendHello(from, reply)
 	}
 	if t.follows(m.Head.Prefix) {
-		t.askForCensus(from, m.Head)
-		t.Await(m.Head, from, func() {
+		t.fetcher.askForCensus(from, m.Head)
+		t.fetcher.await(m.Head, from, func() {
 			if m.Rooted {
-				t.noteKeeper(from, m.Head)
+				t.History.noteKeeper(from, m.Head)
 			}
 		})
 	}
-	// A node that was away has missed evidence. Telling it is cheap, but not on every beat.
-	if _, ours := own.Find(from); ours && m.Forks < t.atlas.ForkCount() && t.env.Now.Sub(t.forksSent) > time.Minute {
-		t.forksSent = t.env.Now
-		forks := t.atlas.Forks()
-		for _, i := range t.env.Rand.Perm(len(forks))[:min(len(forks), 8)] {
-			t.env.Send(chain.Contact{Key: from}, &peer.Forked{Fork: *forks[i]})
-		}
-	}
+	t.Forks.offer(from, m.Forks)
 }
 
-// askForCensus asks a member of a followed section for it, if it is lacking. No fellow may have it either, and the members that older censuses list may all be down.
-func (t *Trust) askForCensus(member quorum.PublicKey, ref chain.Ref) {
-	key := t.atlas.Head(ref.Prefix.First())
-	if key.Ref != ref || !key.Roster.Has(member) || t.atlas.CensusOf(key.Key) != nil {
+// Revive takes an operator's checkpoint. The other nodes hear of the key in
+// the usual way, and get the checkpoint with its link.
+func (t *Trust) Revive(id call.ID, request call.Revive) {
+	checked, err := t.env.Net.CheckCheckpoint(t.env.Now, request.Checkpoint)
+	if err != nil {
+		t.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
 		return
 	}
-	if f := t.fetches[key.Prefix]; f == nil {
-		t.fetchCensus(ref.Prefix.First(), member)
-	} else if !slices.Contains(f.prompted, member) {
-		f.prompted = append(f.prompted, member)
-		t.env.Send(chain.Contact{Key: member}, t.question(f, ref.Prefix.First(), key.Prefix))
+	t.atlas.KeepCheckpoint(checked)
+	t.atlas.Accept(&chain.Proof{Checkpoint: &request.Checkpoint})
+	t.env.SendAll(t.atlas.Own().Nodes(), t.Greeting(false))
+	t.env.Reply(id, call.Done{}, true)
+}
+
+// Compact shortens a link in the archive, now or when the link has come.
+func (t *Trust) Compact(m *peer.Compact) {
+	parent, known := t.atlas.Lookup(m.Parent)
+	if !known {
+		return
 	}
-}
-
-func (t *Trust) follows(p address.Prefix) bool {
-	return slices.ContainsFunc(t.atlas.Followed(), func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) })
-}
-
-// spreadForks passes new evidence to the node's section and its neighbours. It
-// goes on for as long as it meets nodes that know the forked key to be genuine.
-func (t *Trust) spreadForks() {
-	for _, fork := range t.atlas.NewForks() {
-		m := &peer.Forked{Fork: *fork}
-		t.env.Mention(t.atlas.Own().Nodes(), m)
+	if _, linked := t.atlas.Successor(m.Parent); !linked {
+		t.atlas.Await(func() { t.Compact(m) })
+		return
+	}
+	replaced, err := t.atlas.Compact(m.Parent, &m.Certificate)
+	if err != nil {
+		t.env.Reject("compact link", err)
+	}
+	// Neighbours fetch a link when they get a Hello under the key after it, and they too keep it for good.
+	if own := t.atlas.Own(); replaced && t.announced == own.Ref.ID && parent.Prefix.Overlaps(own.Prefix) {
 		t.toNeighbours(m)
 	}
 }

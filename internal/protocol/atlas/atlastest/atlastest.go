@@ -46,6 +46,7 @@ func Nodes(t testing.TB, depth, seats int) (nodes []Node) {
 		e := &env.Env{
 			Net: g.Network, Secret: n.Secret, Self: chain.Contact{Key: n.Secret.Public(), Endpoint: n.Endpoint}, Store: kv.NewMemory(),
 			Rand: rand.New(rand.NewPCG(uint64(i), 0)), Log: slog.New(slog.DiscardHandler), Now: config.Now,
+			Anchor: g.Anchor(n.Secret.Public()),
 		}
 		if err := core.Settle(e.Net, e.Store, g.Settled(i)); err != nil {
 			t.Fatal(err)

@@ -1,0 +1,95 @@
+package trust
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A long chain is dear to send, and a routed answer passes through the leaders, who have the least time. So on full
+// machines a section fetches it once. One member, the delegate, asks the far section, and gives the chain to as many
+// members as must sign for the table. It is trusted with nothing. If it fails the next in rank takes its place, and
+// when there is time to spare each member asks for itself.
+
+const (
+	// delegateTimeouts is how many times the usual timeout a long chain may take to come from a member, which all the
+	// others ask too.
+	delegateTimeouts = 3
+	// furtherSigners more members are asked each time that a petition is pressed again. So all are by the fourth time.
+	furtherSigners = 3
+)
+
+// delegate returns the member that is to ask the section at some key after so many others have failed, unless this node
+// should.
+func (v *view) delegate(key chain.Trusted, failed int) (chain.Contact, bool) {
+	own := v.atlas.Own()
+	if !v.env.Lagging() || !v.atlas.Settled() || !v.atlas.TrustsTable() || v.follows(key.Prefix) {
+		return chain.Contact{}, false
+	}
+	if failed > 0 && !v.env.Busy() {
+		return chain.Contact{}, false
+	}
+	lot := v.lot(key)
+	i := slices.IndexFunc(own.Members, func(member chain.Node) bool { return Rank(own.Roster, member.Key, lot) == failed })
+	if i < 0 || Rank(own.Roster, v.env.Self.Key, lot) <= failed {
+		return chain.Contact{}, false
+	}
+	return own.Members[i].Contact, true
+}
+
+// lot ranks the members for the section at some key. Nobody knew it when it chose its own key.
+func (v *view) lot(key chain.Trusted) quorum.PublicKey {
+	return quorum.PublicKey(wire.Sum(v.atlas.Own().Ref.ID[:], &key.Prefix))
+}
+
+// spared reports whether a member is not asked to sign for a petition yet. Each that is asked walks the chain, so on
+// full machines those are at first only a quorum and one more.
+func (t *Table) spared(p *petition, member quorum.PublicKey) bool {
+	roster := t.atlas.Own().Roster
+	return t.env.Lagging() && p.pressed > 0 && Rank(roster, member, t.lot(p.keys[0])) > roster.Quorum()+(p.pressed-1)*furtherSigners
+}
+
+// enlist leaves to a delegate an attempt that would have been routed, if that is for a long chain or for a first list
+// of members.
+func (fr *fetcher) enlist(f *fetch) {
+	head := fr.atlas.Head(f.asking.place)
+	members, _ := fr.censuses.members(f.asking.place)
+	f.delegated = false
+	if f.source != nil || !fr.lapsed(head) && (!f.asking.census || len(members) > 0 || f.delegates > 0) {
+		return
+	}
+	if delegate, other := fr.delegate(head, f.delegates); other {
+		f.source, f.delegated, f.delegates = &delegate, true, f.delegates+1
+	}
+}
+
+// timedOut ends an attempt that has had no answer. But for as long as the machine is full, a member has longer for a
+// long chain.
+func (fr *fetcher) timedOut(f *fetch, times int) {
+	if f.source != nil && fr.inRoster(f.source.Key) && times < delegateTimeouts && fr.env.Busy() && fr.lapsed(fr.atlas.Head(f.asking.place)) {
+		place := f.asking.place
+		fr.env.Set(&f.timer, fr.answerTimeoutAt(place), func() { fr.timedOut(f, times+1) })
+	} else {
+		fr.conclude(f)
+	}
+}
+
+// fetchFor answers a member that has left a question to this node. All such questions wait for one fetch, and then
+// for the certificate, which spares a walk to those who have not been asked to sign.
+func (s *Server) fetchFor(from quorum.PublicKey, m *peer.Ask) {
+	m.Forward = false
+	asked := s.env.Now
+	admit := func() { s.table.admit(s.atlas.Head(m.Address).Ref, Nobody, func() { s.answer(from, m, asked) }) }
+	switch head := s.atlas.Head(m.Address); {
+	case s.lapsed(head):
+		s.fetcher.poll(m.Address, admit)
+	case m.Census && !atlas.Lacks(m.Known, head.Ref) && !s.follows(head.Prefix) && s.censuses.listed(head).census == nil:
+		s.fetcher.search(m.Address, Persistent, func() { s.answer(from, m, asked) })
+	default:
+		admit()
+	}
+}
