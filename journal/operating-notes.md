@@ -8,7 +8,7 @@ They now hold what a reader must know or do. These notes keep the rest: what a n
 A ticket lasts a week, and belongs to `node.key`. A node that is evicted, or has lost `store/`, comes back with it at once, and one that has left after 15 minutes.
 The node gets the next by itself. Soon after the old one expires a newcomer takes its place, and it joins another section.
 
-Meanwhile it copies its section's history in the background, which takes about 100 s for each year. A node that leaves waits until a quorum of those who stay have that history.
+A new member copies its section's history in the background, which takes about 100 s for each year. A node that leaves waits until a quorum of those who stay have that history.
 
 If the clock jumps ahead, the node stops signing, and starts again within seconds of its being put right. A member that
 cannot sign for ten minutes, or whose clock is wrong by over five for as long, is due for eviction, and then has to join again. So is a reserve that is still catching up after it has kept others from their seats for ten minutes.
@@ -51,10 +51,9 @@ A section admits at most 8 newcomers at a handover, and keeps 64 waiting.
 
 ## After a restart
 
-If five or more are away, or a handover has begun, it also signs no mail until the section has a new key, and asks for one. It counts among the restarted until then, so wait for it to be ready before you restart another. If more fall silent meanwhile and it could not vote on that key, it does not ask the others to seal, and they go on serving readers.
+If five or more are away, or a handover has begun, a restarted node also signs no mail until the section has a new key, and asks for one. It counts among the restarted until then, so wait for it to be ready before you restart another. If more fall silent meanwhile and it could not vote on that key, it does not ask the others to seal, and they go on serving readers.
 
-Of the members that are named with `--without`:
-Copy each as `status` lists it. The word holds only under the section's key of that generation, so one that is left in a service's command line does nothing later. Once over a third of a section have done so, those that were already waiting take their word, and hostile members may make up that number with you alone. If it was untrue, mail with receipts may be lost, and the key may fork.
+`--without` holds only under the section's key of that generation, so one that is left in a service's command line does nothing later. Once over a third of a section have used the flag, those that were already waiting take their word, and hostile members may make up that number with you alone. If it was untrue, mail with receipts may be lost, and the key may fork.
 If over two thirds have lost their disks, the nodes wait for those instead, since mail may have been lost with them. Name them in the same way to go on without it.
 
 **A section that restarts whole makes no new key until it has asked a neighbour for its latest,** so that a rollback cannot fork that. It needs answers from over two thirds of any one neighbour's members, which answer as soon as they run.
@@ -87,16 +86,14 @@ Use it for a disputed section, or if nodes report a fork and cannot reach a sect
 Calls come one at a time, or with `--workers N` for up to N senders at once. Letters that have failed get at most half of the workers, or half of a single one's time.
 
 Each sender's mail comes in order, and nothing is skipped. `number` counts within a `stream`, and a sender may open a new one at any time. A crash between your taking a letter and its
-
 acknowledgement makes it come again, with the same `id`. So does putting back or losing the gateway's state before the section has an acknowledgement, which may be so after a 202, a webhook's answer or a lease's 204. A gateway that is one of several devices needs its state even after a 204, once the section's members have been replaced. Save the ID in the same transaction as the letter's effect, and skip those that you have.
 
 An identity that has been used takes two file descriptors and up to 400 kB, and each open call takes another descriptor. Nodes [limit each host](../docs/api.md#10-limits), so a gateway's identities share those limits.
 
 An identity whose line ends with a number has a log of its own, as with that `--key-log`. A new one takes a core about 1.5 s to make.
-
 So end the line with `1` for an identity that has had a gateway of its own, or is to move between gateways. An identity's calls fail, with the cause, if its state belongs to another log.
 
-- New messages get their 202 without the network. Calls about other keys need the section's quorum, unless this run has seen the key delivered or deleted. So a copy may still give the receipt of a key that another has deleted.
+New messages get their 202 without the network. Calls about other keys need the section's quorum, unless this run has seen the key delivered or deleted. So a copy may still give the receipt of a key that another has deleted.
 
 Gateways with different `--key-log` numbers have separate keys. The default is the number in `--device`, or else 1. A gateway does not start with a lower number than its state has. After its state is lost, give it the same one again.
 
@@ -113,5 +110,4 @@ Gateways with different `--key-log` numbers have separate keys. The default is t
 - **A [rescue](../docs/operating.md#rescuing-stopped-sections) needs** enough anchors running, and in each section one member that has its disk and serves an API. A section needs a second order if its agreed successor lacks a quorum too, or if its absent members return just as its key expires. It has been run with four sections, and not with thousands.
 
 - **If over half of a section are hostile or are restored from snapshots at once, mail with receipts can be lost,** and a drain can end without it. That takes snapshots since which no honest member that they hear has dealt with them. The mail comes back if a member that holds it does. Later mail of such a stream is [given up](../docs/peer-protocol.md#a-stream-that-its-destination-has-lost): after 90 s if its sender waits to be told or it keeps other mail out, and otherwise after a day.
-
-Each member then has the same disk and gets the same messages as after a power cut beside a dead member, which a section must survive. Only a witness outside the section could tell the two apart, and every receipt would have to wait for that witness. [These ideas were tried.](bugs/DK1.md)
+  Each member then has the same disk and gets the same messages as after a power cut beside a dead member, which a section must survive. Only a witness outside the section could tell the two apart, and every receipt would have to wait for that witness. [These ideas were tried.](bugs/DK1.md)
