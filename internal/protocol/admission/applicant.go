@@ -120,12 +120,27 @@ func (a *Applicant) apply() {
 		return
 	}
 	ip, port, ok := a.endpoint()
-	if c := a.Claim; c != nil && (c.Under != a.under || c.IP != ip || !rules.Fresh(e.Net, e.Now, c)) {
+	if c := a.Claim; c != nil && (c.IP != ip || !a.certifiable(c)) {
 		a.Claim = nil
 	}
 	if a.certified = nil; ok {
 		a.ask(&peer.Apply{IP: ip, Port: port, Claim: a.Claim})
 	}
+}
+
+// certifiable reports whether enough anchors may yet sign a claim. Another node at this address may have won its slot.
+func (a *Applicant) certifiable(c *ticket.Claim) bool {
+	if c.Under != a.under || !a.rules.Fresh(a.env.Net, a.env.Now, c) {
+		return false
+	}
+	willing := len(a.answers)
+	for _, answer := range a.answers {
+		signed := answer.Claim != nil && *answer.Claim == *c
+		if a.lately(answer.reached) && !signed && time.Duration(answer.Waits[c.Slot]) > a.rules.DialBack {
+			willing--
+		}
+	}
+	return willing >= a.env.Net.Latest().Threshold
 }
 
 // ask waits for the disk, so that the node does not forget a claim for which a slot was spent.
