@@ -26,7 +26,8 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(benchCommand(), fitCommand(), hostCommand(), mergeCommand(), scaleCommand(), siegeCommand(), simCommand())
+	root.AddCommand(benchCommand(), fitCommand(), forecastCommand(), hostCommand())
+	root.AddCommand(mergeCommand(), scaleCommand(), siegeCommand(), simCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
