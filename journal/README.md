@@ -115,6 +115,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [What computing costs in the simulator](cost-model.md)
 - [The workload runner](workload-runner.md)
 - [Fitting the runner to a thousand hosts](many-hosts.md)
+- [Large runs of the first message path](scale-runs.md)
+- [A model of the target](forecast.md)
 - [A lab that fails as real machines do, and what fills them in a collapse](honest-lab.md)
 - [Attempts to collapse the network once it had budgets](collapse-attempts.md)
 - [Figures of earlier builds](earlier-figures.md)

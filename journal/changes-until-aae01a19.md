@@ -69,7 +69,7 @@ This was the changelog at that release.
 - `make release` makes archives with checksums, and `lanternet version` names the build.
 - An example of [central monitoring](../docs/operating.md#watching).
 - `lanternet-lab sim FILE` [runs a workload in the simulator](../docs/lab.md#in-the-simulator), at prices that `lanternet-lab fit` measures. `bench --node-cpus` pins the nodes.
-- The simulator runs hosts in parallel and shares their disks, so [200,000 nodes fit](../docs/scale.md#large-simulations). `sim --overload` checks that a network drains after an overload.
+- The simulator runs hosts in parallel and shares their disks, so [200,000 nodes fit](scale-runs.md#large-simulations). `sim --overload` checks that a network drains after an overload.
 - The map shows overload and waiting mail, and has a list for choosing a node.
 
 ## Changed

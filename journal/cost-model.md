@@ -6,7 +6,7 @@ queue. Applications are priced apart, in the same way. `sim FILE` and `bench FIL
 report, so any figure of one can be laid beside the other's.
 
 It reproduces the collapse, and predicts CPU for a message to within a fifth. **It is too hopeful about p99**, usually by
-more than the quarter that we aimed for, and it charges nothing for reading the store. [docs/scale.md](../docs/scale.md#the-simulator-against-real-processes) has the pairs.
+more than the quarter that we aimed for, and it charges nothing for reading the store. [scale-runs.md](scale-runs.md#the-simulator-against-real-processes) has the pairs.
 
 ## The problem
 

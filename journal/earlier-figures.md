@@ -92,7 +92,7 @@ three kept up with that, at a p99 of 1.3 to 4.6 s once they had settled, and two
 A backlog has several messages on each stream, which share their costs, so goodput can pass what a machine carries promptly.
 **The aim of 0.8 of capacity holds in four runs of five, and is missed on the slowest machine at ten times its capacity,** where it is about 0.55. Two earlier builds with credit did as badly on slow machines, at 1,500 and 3,000 offered.
 Before [credit](../journal/flow-control.md#credit), at 273faac, such machines delivered 37 to 60 of 300 or 600 offered. Faster ones, with a capacity of 300 to 400, had delivered 58 to 148 at 3fa6a5d.
-On [2,000 simulated sections](../docs/scale.md#2000-sections) the network still collapses.
+On [2,000 simulated sections](scale-runs.md#2000-sections) the network still collapses.
 
 The figures from here to the end of this section are from before credit. With it, on a machine that carries about 140 a second, `collapse.json` delivered all its 7,822 messages, but 1,750 late and the slowest in 54 s. `collapse-pause.json` passed.
 

@@ -108,7 +108,7 @@ Shorter batches gained nothing, so they stay as they were. Two special cases wen
 - On full machines honest leaders are still barred, 15 to 65 times in a run of 100 s, and a crowd or long runs bring that about sooner. The members move to the same deputy, and come back within 8 minutes.
 - A hostile leader can serve loaded members as slowly as an honest one at its least window would, and nothing tells the two apart.
 - Clients' further calls still take a sixth of the goodput.
-- All this was measured on seven sections. On [2,000](../docs/scale.md#2000-sections) the simulator still collapses, for [the reasons below](#many-sections-on-few-cores).
+- All this was measured on seven sections. On [2,000](scale-runs.md#2000-sections) the simulator still collapses, for [the reasons below](#many-sections-on-few-cores).
 - The lag still has three readings, where the design has one.
 
 Credit did not end the collapse after a burst and some crashes, or after a partition. [CO1](bugs/CO1.md) and [CO2](bugs/CO2.md) have nine more loops and their cures, [RC1](bugs/RC1.md) the backoff, and [CR1](bugs/CR1.md) what is left.
@@ -177,7 +177,7 @@ What to try next: bound the tick of `precopy` by the *T* of the section's lag, 5
 **The cause of this collapse was found, but none of the cures below was kept.** These runs are from before [the backoff](#backoff). With 63 sections on five cores, each section's share is about five messages a second. Its window starts at 48, and narrows only as receipts come, so it was still 43 after 30 s.
 That is ten seconds of work in flight. Leaders lagged by 1.3 s, all mail became overdue, and 340 offers a second with their lookups crowded out the 65 messages that were delivered.
 
-Each row is one simulated run at c3d1e6c, of [the small form of `sections-overload.json`](../docs/scale.md#2000-sections) with 500 offered.
+Each row is one simulated run at c3d1e6c, of [the small form of `sections-overload.json`](scale-runs.md#2000-sections) with 500 offered.
 
 | Change | Goodput after 30 s |
 |---|---|

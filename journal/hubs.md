@@ -59,7 +59,7 @@ An expired key cannot sign a receipt, so the fetch now starts with the message. 
 ## Left
 
 **Full machines still collapse.** One core carries the quiet stretch at 71 to 77% busy. Once a wave fills it, waits pass the clients' patience, 100 coordinators become 500 within 10 s, and nothing is delivered from then on.
-A lower rate would hardly help, since a hub's rounds are nearly as many at half the load. [50,000 nodes](../docs/scale.md#how-50000-nodes-fell) went the same way when their evictions began.
+A lower rate would hardly help, since a hub's rounds are nearly as many at half the load. [50,000 nodes](scale-runs.md#how-50000-nodes-fell) went the same way when their evictions began.
 
 We had expected the partition's heal to be what tipped that run, since it was the peak on 300 machines, and so did nothing more about evictions. And shortly before it we took links out of releases, for the sake of P5,
 having tried that only on 2,270 nodes with no loss of machines. None of these has been tried:

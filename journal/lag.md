@@ -89,7 +89,7 @@ These were read, and not tried:
 
 When 4 machines of 100 were lost, seven sections in ten had a dead member, and 30 s later all of them evicted it at once. The lag was calm until then, so
 nothing put it off. The machines filled, and 90 s later still had not caught up. A section of 25 to 30 can spare a member or two, so each key now waits
-its own time for those, from 30 s to 2 minutes. With more gone, or any other reason for a handover, it does not wait. [docs/scale.md](../docs/scale.md) has the runs.
+its own time for those, from 30 s to 2 minutes. With more gone, or any other reason for a handover, it does not wait. [scale-runs.md](scale-runs.md) has the runs.
 
 ## A new coordinator hid the lag
 

@@ -35,7 +35,7 @@ Each line has the promise, how to check it (**R** a record of real processes, **
 14. Messages in transit survive a split or a merge. R S. **Held** in Outsider `sections`; Record `LeavesMergesAndSplits`.
 15. A fake branch from an old key's quorum is not accepted by stale verifiers. S U R. **Broken** by [PL2](bugs/PL2.md), and [by a clock that is controlled](../docs/limits.md#a-client-whose-clock-is-controlled). Otherwise held in Audit 1 and 6.
 16. "Sections of 20 to 30 nodes" "split when they grow and merge when they shrink". R S. **Held** in Outsider `sections`; Record `LeavesMergesAndSplits`; Audit 40.
-17. "About 200,000 volunteer nodes", "about 50,000 a second", 2% churn an hour; the stand-in is "up to 1,000 machines with 50 nodes each". R. **Broken** by [CO4](bugs/CO4.md) and [CR1](bugs/CR1.md). 50,000 real nodes have never passed, and 200,000 are only modelled: see [scale.md](../docs/scale.md).
+17. "About 200,000 volunteer nodes", "about 50,000 a second", 2% churn an hour; the stand-in is "up to 1,000 machines with 50 nodes each". R. **Broken** by [CO4](bugs/CO4.md) and [CR1](bugs/CR1.md). 50,000 real nodes have never passed, and 200,000 are only modelled: see [scale.md](scale-runs.md).
 18. Proofs do not swamp bandwidth, or cost twenty million checks a second. S. **Unchecked**. It is only modelled.
 
 ### The robustness rule, in its words

@@ -42,7 +42,7 @@ routes that lead to it, in reverse, through one member of each section. Nothing 
 - **Push** (e81702e) sends the link and its trail.
 - **Pull** (dd79e7b) sends only the key's name, and each node that lacks it asks. We built it on seeing push repeat links.
 
-Each was removed in the next commit. All were measured with `lanternet-lab sim measure`, which [scale.md](../docs/scale.md) describes, on the
+Each was removed in the next commit. All were measured with `lanternet-lab sim measure`, which [scale.md](scale-runs.md) describes, on the
 protocol as of 545a79d, with one seed. Keys change about twice an hour, which a minute's run hardly sees. So some runs renew them faster, and then a message meets
 a new key as often as it would in a larger network. "Faults" are one crash in each section, and a tenth of all members silent.
 

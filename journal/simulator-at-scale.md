@@ -100,7 +100,7 @@ A large world misses the processor's cache at almost every step. Its profile is 
 
 ## What it reached
 
-[scale.md](../docs/scale.md#large-simulations) has the runs. 200,000 nodes ran for a minute at a light load. With the first message path a quarter of the stand-in at 50,000 nodes took 14 minutes and 93 GB.
+[scale.md](scale-runs.md#large-simulations) has the runs. 200,000 nodes ran for a minute at a light load. With the first message path a quarter of the stand-in at 50,000 nodes took 14 minutes and 93 GB.
 **The whole has not been run, and we expect it to miss its 45 minutes narrowly.**
 
 The profile is flat. A message takes 10 to 13 ms of CPU, and twice that while many keys are new. Over half is the protocol's own code, and so a real node's work too.

@@ -25,7 +25,7 @@ func measureCommand() *cobra.Command {
 		Use:   "measure",
 		Short: "Simulate a network of real sections at the target's load, and report what a message costs",
 		Long: "Three sites, 0.25 messages a second for each node, uneven senders and recipients, and 2% churn an hour.\n" +
-			"The figures follow from the flags alone, however busy the machine is. docs/scale.md has results.",
+			"The figures follow from the flags alone, however busy the machine is.",
 		Example: "  lanternet-lab sim measure --nodes 3000 --silent 0.2",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

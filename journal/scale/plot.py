@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fits the model of docs/scale.md to the runs in this directory, prints its tables, and draws its plots.
+"""Fits the model of journal/scale-runs.md to the runs in this directory, prints its tables, and draws its plots.
 
 simulated.jsonl has one line of `lanternet-lab sim measure --json` for each size, all over the same window.
 renewing.jsonl has runs with short renewals, in which proofs are common enough to be priced.

@@ -1,0 +1,51 @@
+# A model of the target
+
+**Decision.** What grows with the network is calculated, and only the rest is fitted to real runs. The model is `internal/lab/forecast`, and [scale.md](../docs/scale.md) has its figures.
+
+## The problem
+
+200,000 nodes take 4,000 machines. The simulator spends about 13 ms on a message, so the full load is over ten minutes of CPU for each simulated second.
+[The earlier model](scale-runs.md#a-model-of-200000-nodes) was of the first message path, and was fitted to simulated runs.
+
+## The options
+
+| | |
+|---|---|
+| A line in the logarithm of the size, through the real runs | CPU for a message was 33.8 ms on 25 machines and 27.9 on 100, since the 25 were slower. The line gives 12 ms at the target, and a negative p99. |
+| **Calculated counts, with prices from within one run** | Built. The difference between two runs' machines then moves only the constant. |
+
+Runs weigh by their messages, so the 100 machines count four times as much as the 25. Those are runs 13 and 12 of [the stand-in](stand-in-one-core.md).
+
+## Trials before the large run
+
+| Error of the prediction | Hops | Handshakes | Links | Frames | Bytes | CPU | p50 | p99 | Memory |
+|---|---|---|---|---|---|---|---|---|---|
+| 100 machines, from the 25 alone | 0% | +26% | +79% | -6% | +2% | +25% | +25% | +58% | 0% |
+| Another 100 at 83e436b7, from both | +1% | +2% | -51% | -6% | -1% | +6% | +6% | +9% | -1% |
+
+The first row was not blind: the formulas were written with both reports at hand. The second run's summaries were fetched before they listed its links, so it is not in the fit.
+
+Links are the weakest figure. The two fitted runs saw only 19 changes of key in their first 150 s, which makes 2.6 an hour for a section, give or take a quarter.
+The lab also sets `batch` to 0. With the default of ten minutes keys change less often.
+
+## The prediction for 1,000 machines
+
+This was committed before that run. It is for the quiet stretch, from 60 to 150 s.
+
+| Hops | Ends of handshakes | Links | Frames | kB | CPU ms | p50 ms | p99 ms | Largest node, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 6.77 | 0.97 | 1.50 | 35.2 | 171.5 | 31.7 | 640 | 857 | 59.5 |
+
+## What else changes from 100 machines to 1,000
+
+The lab's path was read and tried beforehand, since the run could be afforded once.
+
+| | 100 machines | 1,000 |
+|---|---|---|
+| Seeding a host, in seconds of CPU | 7 to 9 | 40 |
+| The fullest mailbox | 2,404 messages | 11,557, in 10,898 streams |
+| The most messages that one host reads | 6,589 | 15,222 |
+| The runner's memory | 343 MiB | 480 MiB, with no peers |
+
+- **The last reading** took up to 41 of its 55 s on 100 machines. One mailbox of 9,760 streams took 42 s on 30 real nodes that shared two cores, just after an overload. So the large run was given `--closing 150s` in advance. No receipt's deadline depends on that.
+- **Two paths first run beyond 256 sections:** a table that comes in pages, and the lab's clients that hold only some keys. 11,000 simulated nodes in 308 sections passed, with stale nodes, both waves and the fork, at 150 messages a second.
