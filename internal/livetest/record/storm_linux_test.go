@@ -222,7 +222,11 @@ func (s *storm) tend(now time.Time) {
 			s.live = slices.DeleteFunc(s.live, func(other *peer) bool { return other == p })
 		default:
 			log := string(must(os.ReadFile(filepath.Join(s.dir, fmt.Sprintf("node-%03d.log", p.ID)))))
-			if last := log[max(0, len(log)-400):]; p.cmd.ProcessState.ExitCode() != 1 || !p.damaged.Load() {
+			last, wanted := log[max(0, len(log)-400):], 1
+			if strings.Contains(last, "delete store/") {
+				wanted = 5 // it has found the store corrupt, and does not merely miss a file
+			}
+			if p.cmd.ProcessState.ExitCode() != wanted || !p.damaged.Load() {
 				s.wrong("script", "node %d ended with %v: %s", p.ID, p.cmd.ProcessState, last)
 			} else {
 				s.log(event{Actor: "script", What: note, Detail: fmt.Sprint("node ", p.ID, " refuses its store: ", strings.TrimSpace(last))})
