@@ -292,6 +292,22 @@ Once the host withheld less, 0 to 45%, these ran once each at f3c04f16, which ha
 | `make outsider` | **Passed** all eight runs, with 20,665 messages. The longest wait outside outages was 16.6 s. |
 | `make everyday ONLY='^roaming$'` | **Passed**, with a longest wait of 1.6 s. It had failed twice on an overloaded machine, and nothing had been changed for it. |
 
+### After crews, links without trails and delayed evictions
+
+Each ran once at 3acdde80, side by side and beside other work, with up to a third of the CPU withheld. Disks were in memory. **No checker found a message lost, repeated, reordered or forged, or a key forked. Three scenarios failed.**
+
+| Command | Cores | Result |
+|---|---|---|
+| `make outsider` | 6 | Passed, all eight, with 18,338 messages. The longest wait outside outages was 19.6 s. |
+| `make outsider ONLY=more` | 6 | Passed, all 13, with 23,914 messages. The longest such wait was 25.6 s, in `soak`. |
+| `make record` | 6 | 24 of 26 passed. The longest wait with all quorums up was 15.1 s. `Backlog` **failed**, since none of its mail was accepted: [AC1](bugs/AC1.md). `Storms` **failed** by the checker: three nodes whose stores it had corrupted exited with 5, as the manual has said since 75c13978, and it demanded 1. Its record also shows [XF1](bugs/XF1.md). |
+| `make everyday PARALLEL=5` | 4 | 30 of 31 passed, with 20,006 messages. The longest wait with all quorums up was 22.3 s. `roaming` **failed** its 5 s with 5.8 s, in a new gateway's first posts, on cores that were 87% busy: [EV2](bugs/EV2.md). In both `reboots*` two evicted nodes had not been admitted again after 40 s, which no rule demands. |
+
+With its checker mended, `Storms` passed at c7f75f53, with 7,604 messages and three such exits. Nothing else was run on later code.
+A first start at d374a134 was stopped after two minutes for the newer commit. What had ended by then had passed.
+
+None of these aims at a crew, or rolls back only a recipient's section. Only simulated tests do.
+
 ## Fault tests that were changed
 
 Every change to the simulator, the runner, the attackers, the workloads and the store's tests was read. Where an old check
@@ -443,6 +459,17 @@ Someone who wrote none of these changes read the differences. Only one old test 
 | `either gateway answers for a key` asks about a deleted key only once both have read the log. | **No.** A copy may now give the receipt of a key that another has deleted, as gateway.md says. |
 | Six tests of the Go client allow an idle stream's message one more round trip, and two start their fault or their message at another moment. | Yes for what a fault may cost, which is unchanged. **The message is slower** by that round trip, and the pinned frames for a message rose from 102 to 115. |
 
+### Since 7fd22b22
+
+| Change | Is the new test as strict? |
+|---|---|
+| The test of dark sections bounds the copies of wide packets, where it allowed one packet in a turn (233d6d5f). | Yes in cost: 121 copies are one widest packet. It allows more packets, as the fix needs. |
+| It counts offers straight into the dark apart from relayed ones. | **No.** The old limit had caught a real cost: 160 straight offers on 40 connections, on top of the same 72 relayed ones. The new test counted only the connections. **Partly restored:** each may carry one offer for each message. The cost stays. |
+| The limit of steps in one instant, in `core`'s tests, grows with the network (233d6d5f). | Yes up to 447 nodes. Two cases have 1,600, and their limit is 12.8 times as high. One is new, and the other runs only with `-long`. An endless storm still fails. |
+| The simulator's `Rest` adds the longest delay of an eviction (7327e65f). | **No.** A stuck merge got that time too, and the figure came from the product. **Restored:** the time is added only while a dead node is listed, and a test pins the eight minutes. 194 of the simulator's 271 tests were run with that, and passed. None of their 390 rests took over a third of its limit. |
+| The TypeScript tests' `mockFetch` turns protobuf into JSON and back. | Yes: no assertion went. It uses the client's own schema both ways, so it cannot notice a wrong field number. Those were compared with `node.proto` by hand, and agree. |
+| `Storms` demands the exit code 5 of a node that calls its damaged store corrupt. | The old was wrong. Any other exit, and any of a node whose store was not damaged, fails as before. **Only its author has read this change.** |
+
 ### The first review's proofs
 
 Of the 26 proofs that were run again on bfa52d6, 24 fail there. The storm's only prints its 783 handovers, and that of the tree's cache passed, at the edge of its limit.
@@ -458,3 +485,4 @@ Those of joins, the storm, odd keys, the table of keys and clients' floods were 
 |---|---|
 | `quorum.AllSigned` gives a run of signatures by one key a single term (1f2f9f6, 022ef34). | **Yes.** Each signature keeps its own fresh weight of 128 bits, so merging only regroups the sum. Keys are merged and cached by their bytes, which are also what is hashed, and the cofactor is cleared last. `TestAllSignedAgreesWithAnotherLibraryInAnyCompany` holds it against ZIP-215's equation in another library, with keys and nonces of small and mixed order, all 14 spellings of the small points, errors that cancel, and an unreduced s. In 50,000 batches of 2 to about 1,000, every good one was taken. Once tampered with, 43,187 were bad and all were refused, and 6,813 were still good and all were taken. Single checks agreed every time. The test caught each of six bugs planted by hand, equal weights among them. |
 | Attestations are under the plain sum of keys, and the scheme's author changed the checker to match (6594acd). | **The checker follows [protocol.md](../docs/protocol.md)**: the plain sum for attestations, MuSig2's for links and evidence. Its tests fail if any of the three uses the other sum. They would have passed a checker that took the plain sum for links *as well*, so two faults are now planted for that. The scheme itself, for which [no proof is known](security-analysis.md#joint-signatures), was not reviewed here. |
+| The TypeScript client's own HPKE (40f0f730). | **Yes.** Its labels and suite names are those of RFC 9180, and it gives the `enc`, key and nonce of vector A.1, on Web Crypto and on Node's primitives. Both refuse all 14 spellings of the points of small order, as a recipient and as an `enc`, which is now a test. Both refuse a short tag or `enc`. The ephemeral key depends on the plaintext, so no key and nonce meet two plaintexts. |
