@@ -124,8 +124,10 @@ func (r *records) superseded(id quorum.Hash) (at time.Time) {
 func timeValue(t *time.Time) wire.Value { return wire.Func(func(c *wire.Coder) { c.Time(t) }) }
 
 // Lookup returns any accepted key that the archive still holds, however old.
-func (v *Verifier) Lookup(id quorum.Hash) (Trusted, bool) {
-	key, ok := v.archive.key(id)
+func (v *Verifier) Lookup(id quorum.Hash) (Trusted, bool) { return v.archive.lookup(id) }
+
+func (r *records) lookup(id quorum.Hash) (Trusted, bool) {
+	key, ok := r.key(id)
 	if !ok {
 		return Trusted{}, false
 	}
@@ -133,19 +135,23 @@ func (v *Verifier) Lookup(id quorum.Hash) (Trusted, bool) {
 }
 
 // Successor returns the accepted link from a key. Half of a merge is accepted before the merged key is.
-func (v *Verifier) Successor(id quorum.Hash) (*Link, bool) {
+func (v *Verifier) Successor(id quorum.Hash) (*Link, bool) { return v.archive.successor(id) }
+
+func (r *records) successor(id quorum.Hash) (*Link, bool) {
 	link := new(Link)
-	if !v.archive.load(linkShelf, id, link) {
+	if !r.load(linkShelf, id, link) {
 		return nil, false
 	}
 	return link, true
 }
 
 // Parents returns the keys whose links made key, if the archive holds them all.
-func (v *Verifier) Parents(key *Key) ([]Trusted, bool) {
+func (v *Verifier) Parents(key *Key) ([]Trusted, bool) { return v.archive.parents(key) }
+
+func (r *records) parents(key *Key) ([]Trusted, bool) {
 	var parents []Trusted
 	for _, origin := range key.Origins {
-		parent, ok := v.keyVia(originShelf, origin)
+		parent, ok := r.keyVia(originShelf, origin)
 		if !ok {
 			return nil, false
 		}
@@ -155,10 +161,10 @@ func (v *Verifier) Parents(key *Key) ([]Trusted, bool) {
 }
 
 // keyVia returns the key that an index names.
-func (v *Verifier) keyVia(index shelf, entry quorum.Hash) (Trusted, bool) {
+func (r *records) keyVia(index shelf, entry quorum.Hash) (Trusted, bool) {
 	var id quorum.Hash
-	if !v.archive.load(index, entry, &id) {
+	if !r.load(index, entry, &id) {
 		return Trusted{}, false
 	}
-	return v.Lookup(id)
+	return r.lookup(id)
 }

@@ -66,22 +66,22 @@ func (v *Verifier) Start(now time.Time, at address.Address, proof *Proof) ([]Tru
 }
 
 // checkBases notes in p the bases that are warranted. One that v cannot judge yet, or does not need, is passed over.
-func (v *Verifier) checkBases(now time.Time, p *page, proof *Proof, start *address.Address) error {
+func (pc *proofChecker) checkBases(now time.Time, p *page, proof *Proof, start *address.Address) error {
 	for i := range proof.Bases {
 		base := &proof.Bases[i]
-		key := v.network.named(new(base.Key))
+		key := pc.network.named(new(base.Key))
 		if !key.Roster.Valid() || key.Prefix.Len() > MaxDepth {
 			return fmt.Errorf("%w: base %v is no possible key", ErrInvalid, key.Ref)
 		}
-		if !v.advances(key) {
+		if !pc.keyring.advances(key) {
 			continue
 		}
-		warranted, err := v.warrants(now, key, base, proof, start)
+		warranted, err := pc.warrants(now, key, base, proof, start)
 		if err != nil {
 			return err
 		}
 		p.targets = append(p.targets, key.Ref)
-		if warranted && !v.network.early(now, key.Birth) {
+		if warranted && !pc.network.early(now, key.Birth) {
 			p.bases = append(p.bases, key)
 			p.index(root(key))
 		}
@@ -90,37 +90,37 @@ func (v *Verifier) checkBases(now time.Time, p *page, proof *Proof, start *addre
 }
 
 // warrants reports whether v may believe a base, whose key is given.
-func (v *Verifier) warrants(now time.Time, key Trusted, base *Base, proof *Proof, start *address.Address) (bool, error) {
+func (pc *proofChecker) warrants(now time.Time, key Trusted, base *Base, proof *Proof, start *address.Address) (bool, error) {
 	switch {
 	case base.Warrant == ByAnchors && start != nil:
-		return v.anchored(now, key, proof.Checkpoint, *start)
-	case base.Warrant == ByAnchors, v.reach != Home:
+		return pc.anchored(now, key, proof.Checkpoint, *start)
+	case base.Warrant == ByAnchors, pc.keyring.reach != Home:
 		return false, nil
 	case base.Warrant == ByPledge:
-		return v.pledgedTo(key, proof.Links), nil
+		return pc.pledgedTo(key, proof.Links), nil
 	}
-	return v.tabled(now, key, base)
+	return pc.tabled(now, key, base)
 }
 
 // tabled reports whether v's own section has a key in its table. Any other section
 // could name whatever it liked there, and so could the holders of a key that has retired.
-func (v *Verifier) tabled(now time.Time, key Trusted, base *Base) (bool, error) {
+func (pc *proofChecker) tabled(now time.Time, key Trusted, base *Base) (bool, error) {
 	id := base.Under
 	if base.Warrant == ByCertificate {
 		id = base.Certificate.By
 	}
-	own, ok := v.Lookup(id)
-	if !ok || !own.Prefix.Contains(v.home) {
+	own, ok := pc.archive.lookup(id)
+	if !ok || !own.Prefix.Contains(pc.keyring.home) {
 		return false, nil
 	}
-	if !v.counts(now, &head{Trusted: own, superseded: v.archive.superseded(id)}) {
+	if !pc.keyring.counts(now, &head{Trusted: own, superseded: pc.archive.superseded(id)}) {
 		return false, nil
 	}
 	if !base.lists(own.Root, key.Entry()) {
 		return false, fmt.Errorf("%w: base %v is not in the table of key %v", ErrInvalid, key.Ref, own.Ref)
 	}
 	if base.Warrant == ByCertificate {
-		return true, base.Certificate.Check(v.network, own)
+		return true, base.Certificate.Check(pc.network, own)
 	}
 	return true, nil
 }
@@ -141,37 +141,37 @@ func (u *update) takeBases(p *page) bool {
 	}
 	for _, c := range p.links {
 		if len(p.bases) > 0 && !c.accepted { // a base brings with it the candidates that it descends from
-			link, ok := u.Successor(c.Parent)
+			link, ok := u.archive.successor(c.Parent)
 			c.accepted = ok && link.Digest(u.network) == c.digest
 		}
 	}
-	return !slices.ContainsFunc(p.bases, func(key Trusted) bool { return !u.accepted(key.Ref.ID) })
+	return !slices.ContainsFunc(p.bases, func(key Trusted) bool { return !u.archive.accepted(key.Ref.ID) })
 }
 
 // anchored reports whether a checkpoint lets v start at a key. Whoever holds a live
 // key at that address can follow its links, and has no need to take the anchors' word.
-func (v *Verifier) anchored(now time.Time, key Trusted, checkpoint *Checkpoint, at address.Address) (bool, error) {
+func (pc *proofChecker) anchored(now time.Time, key Trusted, checkpoint *Checkpoint, at address.Address) (bool, error) {
 	if checkpoint == nil || checkpoint.For != key.Ref {
 		return false, fmt.Errorf("%w: no checkpoint names base %v", ErrInvalid, key.Ref)
 	}
-	if checkpoint.Stale(v.network, now) {
+	if checkpoint.Stale(pc.network, now) {
 		return false, nil
 	}
-	if err := checkpoint.Check(v.network, now); err != nil {
+	if err := checkpoint.Check(pc.network, now); err != nil {
 		return false, err
 	}
-	lapsed := !now.Before(v.Head(at).Expiry(v.network))
-	return lapsed && key.Prefix.Contains(at) && key.Live(v.network, now), nil
+	lapsed := !now.Before(pc.keyring.head(at).Expiry(pc.network))
+	return lapsed && key.Prefix.Contains(at) && key.Live(pc.network, now), nil
 }
 
 // pledgedTo reports whether v's section has made its half of a merge with the section that one of some links pledges, from a key.
-func (v *Verifier) pledgedTo(key Trusted, links []Link) bool {
-	own, half := v.ownHalf()
+func (pc *proofChecker) pledgedTo(key Trusted, links []Link) bool {
+	own, half := pc.keyring.ownHalf()
 	if half == nil || key.Prefix != own.Prefix.Sibling() {
 		return false
 	}
 	return slices.ContainsFunc(links, func(link Link) bool {
-		return link.Parent == key.Ref.ID && link.Digest(v.network) == half.Pledges[Side(key.Prefix)]
+		return link.Parent == key.Ref.ID && link.Digest(pc.network) == half.Pledges[Side(key.Prefix)]
 	})
 }
 

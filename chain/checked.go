@@ -26,7 +26,7 @@ func (v *Verifier) CheckVouch(now time.Time, vouch Vouch) (Checked[Vouch], error
 	if _, err := v.Key(now, vouch.By.Ref(v.network)); err != nil {
 		return Checked[Vouch]{}, err
 	}
-	if err := v.checkVouches([]Vouch{vouch}); err != nil {
+	if err := v.trails.checkVouches([]Vouch{vouch}); err != nil {
 		return Checked[Vouch]{}, err
 	}
 	return Checked[Vouch]{vouch}, nil
@@ -42,13 +42,13 @@ func (v *Verifier) SoundPart(now time.Time, target Ref, trail []Vouch) Checked[[
 	sound := 0
 	for i := range trail {
 		signer := v.network.named(&trail[i].By)
-		if !v.mayVouch(now, signer) {
+		if !v.keyring.mayVouch(now, signer) {
 			break
 		}
-		if !v.accepted(signer.Ref.ID) {
+		if !v.archive.accepted(signer.Ref.ID) {
 			continue
 		}
-		if v.checkVouches(trail[:i+1]) != nil {
+		if v.trails.checkVouches(trail[:i+1]) != nil {
 			break
 		}
 		sound = i + 1

@@ -15,24 +15,37 @@ const clockStep = time.Minute
 // Clock returns now, or the latest time that it has returned if that is later, since a clock
 // that is set back would revive expired keys. After a restart it is at most a minute behind that.
 // Only Rewind lowers it.
-func (v *Verifier) Clock(now time.Time) time.Time {
-	if v.latest.IsZero() {
-		v.archive.load(clockShelf, quorum.Hash{}, timeValue(&v.saved))
-		v.latest = v.saved
-	}
-	now = now.Round(0) // so as to compare by the wall clock, which is the one that can be set
-	if now.After(v.latest) {
-		v.latest = now
-	}
-	if v.latest.Sub(v.saved) >= clockStep {
-		v.saveClock()
-	}
-	return v.latest
+func (v *Verifier) Clock(now time.Time) time.Time { return v.clock.read(now) }
+
+// clock is a time that never runs backwards by itself, even across restarts.
+type clock struct {
+	*basis
+	latest, saved time.Time // the times that it has last returned, and last written
 }
 
-func (v *Verifier) saveClock() {
-	v.saved = Millis(v.latest)
-	v.archive.save(clockShelf, quorum.Hash{}, timeValue(&v.saved))
+func (c *clock) read(now time.Time) time.Time {
+	if c.latest.IsZero() {
+		c.archive.load(clockShelf, quorum.Hash{}, timeValue(&c.saved))
+		c.latest = c.saved
+	}
+	now = now.Round(0) // so as to compare by the wall clock, which is the one that can be set
+	if now.After(c.latest) {
+		c.latest = now
+	}
+	if c.latest.Sub(c.saved) >= clockStep {
+		c.save()
+	}
+	return c.latest
+}
+
+func (c *clock) rewind(to time.Time) {
+	c.latest = to
+	c.save()
+}
+
+func (c *clock) save() {
+	c.saved = Millis(c.latest)
+	c.archive.save(clockShelf, quorum.Hash{}, timeValue(&c.saved))
 }
 
 // Challenge asks the anchors whether a machine's clock is right. A verifier whose Clock is ahead of the
@@ -89,14 +102,13 @@ func (v *Verifier) Rewind(now time.Time, c *Challenge, answer *Checkpoint, among
 	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) {
 		return false
 	}
-	v.latest = c.Time
-	v.saveClock()
+	v.clock.rewind(c.Time)
 	return true
 }
 
 // Offer is Add for a client, which judges by Clock.
 func (v *Verifier) Offer(now time.Time, proof *Proof) error {
-	v.pool.trim(v.Clock(now).Add(-v.network.Params.Lifetime), v.accepted) // Add may leave that until later
+	v.pool.trim(v.Clock(now).Add(-v.network.Params.Lifetime), v.archive.accepted) // Add may leave that until later
 	_, verdict := v.Add(v.Clock(now), proof)
 	return verdict
 }

@@ -25,10 +25,20 @@ type confirmation struct {
 	used    bool // its key has been judged, and it is kept only to be passed on
 }
 
+// confirmations are the good trails and checkpoints that a verifier has lately seen, and the rule for when they suffice.
+type confirmations struct {
+	*basis
+	keyring  *keyring
+	pool     *pool
+	branches branches
+
+	list []confirmation // oldest first
+}
+
 // region returns the widest prefix around a section that does not hold the verifier's address, unless the section is its own.
 // Witnesses are told apart by that, since a captured section can split into as many as it likes.
-func (v *Verifier) region(section address.Prefix) (address.Prefix, bool) {
-	distance := section.Distance(v.home.Prefix(address.MaxLen))
+func (k *keyring) region(section address.Prefix) (address.Prefix, bool) {
+	distance := section.Distance(k.home.Prefix(address.MaxLen))
 	if distance == 0 {
 		return section, false
 	}
@@ -36,12 +46,12 @@ func (v *Verifier) region(section address.Prefix) (address.Prefix, bool) {
 }
 
 // byTrail returns the confirmation that a trail makes, once it has been cut at its start.
-func (v *Verifier) byTrail(trail []Vouch) confirmation {
+func (cs *confirmations) byTrail(trail []Vouch) confirmation {
 	c := confirmation{Ref: trail[0].For, trail: trail}
 	for i := range trail {
 		by := trail[i].By.Prefix
-		alone := by.Len() == 1 && v.Head(v.home).Prefix == by.Sibling() // in a network of two sections there is nobody else to ask
-		if region, other := v.region(by); other && !alone {
+		alone := by.Len() == 1 && cs.keyring.head(cs.keyring.home).Prefix == by.Sibling() // in a network of two sections there is nobody else to ask
+		if region, other := cs.keyring.region(by); other && !alone {
 			c.through = append(c.through, region)
 		}
 	}
@@ -55,55 +65,60 @@ func (c *confirmation) apart(other confirmation) bool {
 }
 
 // avoids reports whether a confirmation rests on nothing in a section's region.
-func (v *Verifier) avoids(c confirmation, section address.Prefix) bool {
-	region, other := v.region(section)
+func (cs *confirmations) avoids(c confirmation, section address.Prefix) bool {
+	region, other := cs.keyring.region(section)
 	return !other || !slices.Contains(c.through, region)
 }
 
 // remember keeps a confirmation, in place of any that rests on the same regions.
-func (v *Verifier) remember(c confirmation) {
-	v.confirmed = slices.DeleteFunc(v.confirmed, func(old confirmation) bool { return old.Ref == c.Ref && slices.Equal(old.through, c.through) })
-	if len(v.confirmed) == maxConfirmed {
-		v.confirmed = slices.Delete(v.confirmed, 0, 1)
+func (cs *confirmations) remember(c confirmation) {
+	cs.list = slices.DeleteFunc(cs.list, func(old confirmation) bool { return old.Ref == c.Ref && slices.Equal(old.through, c.through) })
+	if len(cs.list) == maxConfirmed {
+		cs.list = slices.Delete(cs.list, 0, 1)
 	}
-	v.confirmed = append(v.confirmed, c)
+	cs.list = append(cs.list, c)
+}
+
+// dropTrails forgets all confirmations but checkpoints.
+func (cs *confirmations) dropTrails() {
+	cs.list = slices.DeleteFunc(cs.list, func(c confirmation) bool { return c.trail != nil })
 }
 
 // forgeable reports whether some candidate behind a key is from an expired key, or may be.
-func (v *Verifier) forgeable(now time.Time, key Trusted) bool {
+func (cs *confirmations) forgeable(now time.Time, key Trusted) bool {
 	traced := func(key Trusted) bool {
-		_, whole := v.makers(key.Key)
-		return whole || v.accepted(key.Ref.ID)
+		_, whole := cs.branches.makers(key.Key)
+		return whole || cs.archive.accepted(key.Ref.ID)
 	}
-	return !traced(key) || slices.ContainsFunc(v.pool.ancestry(key.Origins...), func(c *candidate) bool {
-		return !now.Before(c.parent.Expiry(v.network)) || !traced(c.parent.Trusted)
+	return !traced(key) || slices.ContainsFunc(cs.pool.ancestry(key.Origins...), func(c *candidate) bool {
+		return !now.Before(c.parent.Expiry(cs.network)) || !traced(c.parent.Trusted)
 	})
 }
 
 // seconded reports whether v holds a confirmation that is apart from one, which may be itself if it rests on no region.
-func (v *Verifier) seconded(c confirmation) bool { return slices.ContainsFunc(v.confirmed, c.apart) }
+func (cs *confirmations) seconded(c confirmation) bool { return slices.ContainsFunc(cs.list, c.apart) }
 
 // suffices reports whether a confirmation of a candidate key is enough. That is judged when the links are at hand, since a key may have
 // expired after the trail came. A live head that the key overlaps is a witness too: the branch must pass through it, and its half of a merge names the other side.
-func (v *Verifier) suffices(now time.Time, c confirmation, key Trusted) bool {
-	witness := func(h *head) bool { return now.Before(h.Expiry(v.network)) && v.avoids(c, h.Prefix) }
-	return v.seconded(c) || v.holder(c.Prefix, witness) != nil || !v.forgeable(now, key) || v.partnered(now, c.Ref) && v.avoids(c, c.Prefix.Sibling())
+func (cs *confirmations) suffices(now time.Time, c confirmation, key Trusted) bool {
+	witness := func(h *head) bool { return now.Before(h.Expiry(cs.network)) && cs.avoids(c, h.Prefix) }
+	return cs.seconded(c) || cs.keyring.holder(c.Prefix, witness) != nil || !cs.forgeable(now, key) || cs.partnered(now, c.Ref) && cs.avoids(c, c.Prefix.Sibling())
 }
 
 // partnered reports whether a node has accepted a sibling's half of a merge that names a candidate key's pledge, and that pledge is too young
 // to have a forged successor. The half then stands for the trail through the sibling, which has gone by the time that the merge is made.
-func (v *Verifier) partnered(now time.Time, ref Ref) bool {
-	key, held := v.pool.keys[ref.ID]
-	if v.reach != Neighbourhood || !held || !key.Pledged() {
+func (cs *confirmations) partnered(now time.Time, ref Ref) bool {
+	key, held := cs.pool.keys[ref.ID]
+	if cs.keyring.reach != Neighbourhood || !held || !key.Pledged() {
 		return false
 	}
-	sibling := v.Head(key.Prefix.Sibling().First())
-	link, linked := v.Successor(sibling.Ref.ID)
+	sibling := cs.keyring.head(key.Prefix.Sibling().First())
+	link, linked := cs.archive.successor(sibling.Ref.ID)
 	if !linked || !link.Kind.Merges() || sibling.Prefix != key.Prefix.Sibling() || link.Half.Pledges[Side(key.Prefix)] != key.Pledge {
 		return false
 	}
-	pledge := v.pool.byDigest[key.Pledge]
-	return pledge != nil && now.Before(pledge.Birth.Add(v.network.Params.Lifetime))
+	pledge := cs.pool.byDigest[key.Pledge]
+	return pledge != nil && now.Before(pledge.Birth.Add(cs.network.Params.Lifetime))
 }
 
 // Wanting returns a key for which one more trail would bring v nearer to some key: that itself, or the side of a merge that it lacks.
@@ -112,7 +127,7 @@ func (v *Verifier) Wanting(now time.Time, key Ref) (Ref, bool) {
 		return key, true
 	}
 	for _, c := range slices.Backward(v.pool.ancestry(v.pool.origins(key)...)) {
-		if c.Kind.Merges() && !v.accepted(c.Parent) && v.partnered(now, c.parent.Ref) {
+		if c.Kind.Merges() && !v.archive.accepted(c.Parent) && v.confirmed.partnered(now, c.parent.Ref) {
 			return c.parent.Ref, true
 		}
 	}
@@ -120,11 +135,13 @@ func (v *Verifier) Wanting(now time.Time, key Ref) (Ref, bool) {
 }
 
 // Unseconded reports whether a trail has confirmed a candidate key that needs another.
-func (v *Verifier) Unseconded(now time.Time, ref Ref) (needs bool) {
-	key, held := v.pool.keys[ref.ID]
-	for _, c := range v.confirmed {
+func (v *Verifier) Unseconded(now time.Time, ref Ref) bool { return v.confirmed.unseconded(now, ref) }
+
+func (cs *confirmations) unseconded(now time.Time, ref Ref) (needs bool) {
+	key, held := cs.pool.keys[ref.ID]
+	for _, c := range cs.list {
 		if held && c.Ref == ref && !c.used {
-			if needs = !v.suffices(now, c, key.Trusted); !needs {
+			if needs = !cs.suffices(now, c, key.Trusted); !needs {
 				break
 			}
 		}
@@ -132,42 +149,44 @@ func (v *Verifier) Unseconded(now time.Time, ref Ref) (needs bool) {
 	return needs
 }
 
-// isConfirmed reports whether no further trail or checkpoint could add anything.
-func (v *Verifier) isConfirmed(key Ref) bool {
-	return slices.ContainsFunc(v.confirmed, func(c confirmation) bool { return c.Ref == key && !c.used && v.seconded(c) })
+// complete reports whether no further trail or checkpoint could add anything.
+func (cs *confirmations) complete(key Ref) bool {
+	return slices.ContainsFunc(cs.list, func(c confirmation) bool { return c.Ref == key && !c.used && cs.seconded(c) })
 }
 
 // trailed reports whether v has a trail to a key, and no reason yet to think that it will need another.
-func (v *Verifier) trailed(now time.Time, key Ref) bool {
-	expired := func(h *head) bool { return !now.Before(h.Expiry(v.network)) }
-	return slices.ContainsFunc(v.confirmed, func(c confirmation) bool { return c.Ref == key && !c.used }) &&
-		v.holder(key.Prefix, expired) == nil && !v.Unseconded(now, key)
+func (cs *confirmations) trailed(now time.Time, key Ref) bool {
+	expired := func(h *head) bool { return !now.Before(h.Expiry(cs.network)) }
+	return slices.ContainsFunc(cs.list, func(c confirmation) bool { return c.Ref == key && !c.used }) &&
+		cs.keyring.holder(key.Prefix, expired) == nil && !cs.unseconded(now, key)
 }
 
-// Trails returns the two on which v has lately accepted a key, if it took two. A fellow member will need both.
-func (v *Verifier) Trails(key Ref) (trails [2][]Vouch) {
-	for _, c := range v.confirmed {
+// Trails returns the two on which v has lately accepted a key, if it took two. Another member will need both.
+func (v *Verifier) Trails(key Ref) [2][]Vouch { return v.confirmed.trails(key) }
+
+func (cs *confirmations) trails(key Ref) (trails [2][]Vouch) {
+	for _, c := range cs.list {
 		if c.Ref != key || len(c.through) == 0 {
 			continue
 		}
-		if i := slices.IndexFunc(v.confirmed, c.apart); i >= 0 && len(v.confirmed[i].through) > 0 {
-			return [2][]Vouch{c.trail, v.confirmed[i].trail}
+		if i := slices.IndexFunc(cs.list, c.apart); i >= 0 && len(cs.list[i].through) > 0 {
+			return [2][]Vouch{c.trail, cs.list[i].trail}
 		}
 	}
 	return trails
 }
 
 // settle is done with the confirmations of the keys that pass a test. It keeps those that it took two of.
-func (v *Verifier) settle(judged func(Ref) bool) {
-	for i := range v.confirmed {
-		c := &v.confirmed[i]
+func (cs *confirmations) settle(judged func(Ref) bool) {
+	for i := range cs.list {
+		c := &cs.list[i]
 		if !c.used && judged(c.Ref) {
-			if c.used = true; !v.accepted(c.ID) || v.Trails(c.Ref)[0] == nil {
+			if c.used = true; !cs.archive.accepted(c.ID) || cs.trails(c.Ref)[0] == nil {
 				c.Ref, c.trail = Ref{}, nil
 			}
 		}
 	}
-	v.confirmed = slices.DeleteFunc(v.confirmed, func(c confirmation) bool { return c.used && c.trail == nil })
+	cs.list = slices.DeleteFunc(cs.list, func(c confirmation) bool { return c.used && c.trail == nil })
 }
 
 // SecondWay returns an address in a neighbour of a section that lies, with all the way to it, on home's side of the first bit in

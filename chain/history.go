@@ -26,11 +26,23 @@ const maxFrontiers = 16
 
 // Gap returns the latest ancestor of head, or head itself, whose parents the archive lacks.
 // It is asked again after every page, so it goes on from where it stopped.
-func (v *Verifier) Gap(head Ref) (gap Ref, found bool) {
+func (v *Verifier) Gap(head Ref) (gap Ref, found bool) { return v.history.gap(head) }
+
+// historyIndex remembers which stretches of ancestry the archive holds whole.
+type historyIndex struct {
+	*basis
+	frontiers map[quorum.Hash][]Ref // where the ancestry of some keys breaks off
+	runs      map[quorum.Hash]Ref   // see Verifier.RunStart
+}
+
+// reset must follow any removal of links from the archive.
+func (x *historyIndex) reset() { x.frontiers, x.runs = nil, nil }
+
+func (x *historyIndex) gap(head Ref) (gap Ref, found bool) {
 	open := []Ref{head} // in order of generation, so that both sides of a split meet there
 	for len(open) > 0 {
 		last := len(open) - 1
-		earlier, ok := v.behind(open[last])
+		earlier, ok := x.behind(open[last])
 		if !ok {
 			break
 		}
@@ -38,39 +50,39 @@ func (v *Verifier) Gap(head Ref) (gap Ref, found bool) {
 		slices.SortFunc(open, func(a, b Ref) int { return cmp.Or(cmp.Compare(a.Generation, b.Generation), a.Prefix.Compare(b.Prefix)) })
 		open = slices.Compact(open)
 	}
-	delete(v.frontiers, head.ID)
+	delete(x.frontiers, head.ID)
 	if len(open) == 0 {
-		if !v.archive.has(rootedShelf, head.ID) {
-			v.archive.save(rootedShelf, head.ID, &head.ID)
+		if !x.archive.has(rootedShelf, head.ID) {
+			x.archive.save(rootedShelf, head.ID, &head.ID)
 		}
 		return Ref{}, false
 	}
-	if v.frontiers == nil || len(v.frontiers) == maxFrontiers {
-		v.frontiers = map[quorum.Hash][]Ref{}
+	if x.frontiers == nil || len(x.frontiers) == maxFrontiers {
+		x.frontiers = map[quorum.Hash][]Ref{}
 	}
 	if gap = open[len(open)-1]; gap != head {
-		v.frontiers[head.ID] = open
+		x.frontiers[head.ID] = open
 	}
 	return gap, true
 }
 
 // behind returns the keys whose ancestry completes that of a key, if the archive can tell.
-func (v *Verifier) behind(ref Ref) ([]Ref, bool) {
-	if v.archive.has(rootedShelf, ref.ID) {
+func (x *historyIndex) behind(ref Ref) ([]Ref, bool) {
+	if x.archive.has(rootedShelf, ref.ID) {
 		return nil, true
 	}
-	if frontier, ok := v.frontiers[ref.ID]; ok {
+	if frontier, ok := x.frontiers[ref.ID]; ok {
 		return frontier, true
 	}
-	return v.parentRefs(ref)
+	return x.archive.parentRefs(ref)
 }
 
-func (v *Verifier) parentRefs(child Ref) (refs []Ref, ok bool) {
-	key, ok := v.Lookup(child.ID)
+func (r *records) parentRefs(child Ref) (refs []Ref, ok bool) {
+	key, ok := r.lookup(child.ID)
 	if !ok {
 		return nil, false
 	}
-	parents, ok := v.Parents(key.Key)
+	parents, ok := r.parents(key.Key)
 	for _, parent := range parents {
 		refs = append(refs, parent.Ref)
 	}
@@ -83,7 +95,7 @@ const maxRuns = 256
 // RunStart returns an ancestor of a key that a long chain has lately brought. The archive
 // holds every link between the two, each has made its key, and none has changed the prefix.
 func (v *Verifier) RunStart(key Ref) (Trusted, bool) {
-	start, ok := v.runs[key.ID]
+	start, ok := v.history.runs[key.ID]
 	if !ok {
 		return Trusted{}, false
 	}
@@ -91,7 +103,7 @@ func (v *Verifier) RunStart(key Ref) (Trusted, bool) {
 }
 
 // noteRun remembers that for some links which have just been accepted, parents first.
-func (v *Verifier) noteRun(links []*candidate, end Ref) {
+func (x *historyIndex) noteRun(links []*candidate, end Ref) {
 	start := end
 	for _, c := range slices.Backward(links) {
 		if c.parent.Prefix != end.Prefix || len(c.children) != 1 || c.children[0].Ref != start {
@@ -102,10 +114,10 @@ func (v *Verifier) noteRun(links []*candidate, end Ref) {
 	if end.Generation-start.Generation < 2 {
 		return
 	}
-	if v.runs == nil || len(v.runs) == maxRuns {
-		v.runs = map[quorum.Hash]Ref{}
+	if x.runs == nil || len(x.runs) == maxRuns {
+		x.runs = map[quorum.Hash]Ref{}
 	}
-	v.runs[end.ID] = start
+	x.runs[end.ID] = start
 }
 
 // History returns a page of the steps that led to an accepted key, newest first.
@@ -140,7 +152,7 @@ func (v *Verifier) Backfill(steps []Step) error {
 	if err != nil {
 		return err
 	}
-	u := update{Verifier: v}
+	u := v.newUpdate()
 	for _, step := range fresh {
 		parent := v.network.named(&step.Parent)
 		successor, ok := v.Successor(parent.Ref.ID)
@@ -169,7 +181,7 @@ func (v *Verifier) checkSteps(steps []Step) ([]*Step, error) {
 	fixed, batch := map[quorum.Hash]bool{}, quorum.Batch{Domain: v.network.Domain}
 	for _, step := range steps {
 		digest := step.Link.Digest(v.network)
-		if _, held := v.keyVia(originShelf, digest); held {
+		if _, held := v.archive.keyVia(originShelf, digest); held {
 			continue
 		}
 		if !fixed[digest] && !v.archive.has(originShelf, digest) {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -66,7 +65,7 @@ func (v *Verifier) Parting(links []Link) (*Fork, bool) {
 // Contests reports whether a key that is not accepted could count only by replacing some
 // that are: candidates show it to be a rival, or a head has already reached its generation.
 func (v *Verifier) Contests(key Ref) bool {
-	return !v.accepted(key.ID) && (v.pool.keys[key.ID].conflict.found() || !v.overtaken(key).IsZero())
+	return !v.archive.accepted(key.ID) && (v.pool.keys[key.ID].conflict.found() || !v.keyring.overtaken(key).IsZero())
 }
 
 // conflict says how a branch contradicts what is accepted. The zero value says that it does not.
@@ -78,13 +77,13 @@ type conflict struct {
 func (c conflict) found() bool { return c != conflict{} }
 
 // stepsOver finds a head that lies between a key and its parent, or in the key's own place.
-func (v *Verifier) stepsOver(parent, key Ref) conflict {
-	h := v.heads.first(key.Prefix, 0, func(h *head) bool {
+func (k *keyring) stepsOver(parent, key Ref) conflict {
+	h := k.heads.first(key.Prefix, 0, func(h *head) bool {
 		between := parent.Generation < h.Generation && h.Generation <= key.Generation
 		if !between || h.Ref == key || !h.Prefix.Overlaps(parent.Prefix) {
 			return false
 		}
-		return slices.Contains(v.heads.holders(key.Prefix.Overlaps), h) // or it has been replaced there
+		return slices.Contains(k.heads.holders(key.Prefix.Overlaps), h) // or it has been replaced there
 	})
 	return rivalOf(h, key)
 }
@@ -97,18 +96,9 @@ func rivalOf(h *head, key Ref) conflict {
 	return conflict{rival: &Rival{Held: h.Ref, Other: key}}
 }
 
-// holder returns the first head that holds part of a prefix and passes a test, or nil.
-func (v *Verifier) holder(p address.Prefix, test func(*head) bool) *head {
-	heads := v.heads.holders(p.Overlaps)
-	if i := slices.IndexFunc(heads, test); i >= 0 {
-		return heads[i]
-	}
-	return nil
-}
-
 // disordered finds a head that cannot be on one line with a key, since their births and generations disagree.
-func (v *Verifier) disordered(key Trusted) conflict {
-	return rivalOf(v.holder(key.Prefix, func(h *head) bool {
+func (k *keyring) disordered(key Trusted) conflict {
+	return rivalOf(k.holder(key.Prefix, func(h *head) bool {
 		if h.Generation == key.Generation {
 			return h.Ref != key.Ref
 		}
@@ -117,16 +107,16 @@ func (v *Verifier) disordered(key Trusted) conflict {
 }
 
 // replaced finds the head that has taken an accepted key's place without descending from it.
-func (v *Verifier) replaced(key Trusted) conflict {
-	return rivalOf(v.holder(key.Prefix, func(h *head) bool { return h.Generation <= key.Generation && h.Ref != key.Ref }), key.Ref)
+func (k *keyring) replaced(key Trusted) conflict {
+	return rivalOf(k.holder(key.Prefix, func(h *head) bool { return h.Generation <= key.Generation && h.Ref != key.Ref }), key.Ref)
 }
 
 // descend returns the lead for a key that certified links from these parents make.
-func (v *Verifier) descend(key Trusted, parents ...lead) lead {
+func (k *keyring) descend(key Trusted, parents ...lead) lead {
 	child := lead{Trusted: key, roots: parents[0].roots}
 	for _, parent := range parents {
 		if !child.conflict.found() {
-			child.conflict = cmp.Or(parent.conflict, v.stepsOver(parent.Ref, key.Ref))
+			child.conflict = cmp.Or(parent.conflict, k.stepsOver(parent.Ref, key.Ref))
 		}
 	}
 	for _, parent := range parents[1:] {
@@ -136,54 +126,10 @@ func (v *Verifier) descend(key Trusted, parents ...lead) lead {
 	return child
 }
 
-// review compares candidates, parents first, with what is accepted now, which may be
-// more than when they came. It also returns a key whose line it can no longer trace.
-func (v *Verifier) review(links []*candidate, ends ...lead) (found conflict, untraced *lead) {
-	keys := slices.Clone(ends)
-	for _, c := range links {
-		if v.archive.has(linkShelf, c.Parent) {
-			return conflict{forked: c.Parent}, nil
-		}
-		keys = append(keys, c.parent)
-		if !c.Kind.Merges() {
-			keys = append(keys, c.children...)
-		} else if merged, ok := v.mergeWithAccepted(c.parent, c.Link); ok {
-			keys = append(keys, merged)
-		}
-	}
-	for i, key := range keys {
-		if v.accepted(key.Ref.ID) {
-			continue
-		}
-		parents, whole := v.makers(key.Key)
-		for _, parent := range parents {
-			if found = cmp.Or(key.conflict, v.stepsOver(parent, key.Ref)); found.found() {
-				return found, nil
-			}
-		}
-		if !whole && v.strayed(key) {
-			untraced = &keys[i]
-		}
-	}
-	return conflict{}, untraced
-}
-
-// makers returns the keys whose links, accepted or candidate, made a key, and whether that is all of them.
-func (v *Verifier) makers(key *Key) (parents []Ref, whole bool) {
-	for _, origin := range key.Origins {
-		if c := v.pool.byDigest[origin]; c != nil {
-			parents = append(parents, c.parent.Ref)
-		} else if parent, ok := v.keyVia(originShelf, origin); ok {
-			parents = append(parents, parent.Ref)
-		}
-	}
-	return parents, len(parents) == len(key.Origins)
-}
-
 // strayed reports whether a head that should lie behind a key is not where the key's chain began.
 // It was then accepted later, and only the links that the pool has dropped could say whether they meet it.
-func (v *Verifier) strayed(key lead) bool {
-	return slices.ContainsFunc(v.heads.holders(key.Prefix.Overlaps), func(h *head) bool {
+func (k *keyring) strayed(key lead) bool {
+	return slices.ContainsFunc(k.heads.holders(key.Prefix.Overlaps), func(h *head) bool {
 		return h.Generation <= key.Generation && !slices.Contains(key.roots, h.Ref.ID)
 	})
 }

@@ -23,7 +23,7 @@ func (v *Verifier) Known(around address.Prefix) Known {
 	var heads []*head
 	for margin := min(scopeMargin, around.Len()); margin >= 0; margin-- {
 		known.Scope = around.Shorten(around.Len() - margin)
-		if heads = v.heads.holders(known.Scope.Overlaps); len(heads) <= MaxMarks {
+		if heads = v.keyring.heads.holders(known.Scope.Overlaps); len(heads) <= MaxMarks {
 			break
 		}
 	}
@@ -34,7 +34,7 @@ func (v *Verifier) Known(around address.Prefix) Known {
 			known.Tips = v.withHalf(known.Tips, h.Ref)
 		}
 	}
-	for _, end := range v.loose {
+	for _, end := range v.keyring.loose {
 		if known.describes(end.Prefix) {
 			known.Tips = v.withHalf(append(known.Tips, end), end)
 		}
@@ -58,11 +58,11 @@ func (v *Verifier) Known(around address.Prefix) Known {
 // accepted key, and nothing if it lacks none. If target is a head with half of a
 // merge accepted, that link is not included. It reports false if the archive has a gap there.
 func (v *Verifier) Prove(target Ref, known Known) (Proof, bool) {
-	lacking, widen, ok := v.descents(target, known)
+	lacking, widen, ok := v.prover.descents(target, known)
 	if widen != nil || !ok {
 		return Proof{Widen: widen}, ok
 	}
-	proof, _, ok := v.firstPage(lacking, known.Tips)
+	proof, _, ok := v.prover.firstPage(lacking, known.Tips)
 	return proof, ok
 }
 
@@ -88,9 +88,9 @@ func (v *Verifier) Follows(now time.Time, target Ref, known Known) bool {
 // FullPages returns up to limit of the pages that Prove would give one after another, short
 // of the last, and what the receiver will say of itself once it has them. That saves it a round trip for each.
 func (v *Verifier) FullPages(target Ref, known Known, limit int) (pages []Proof, then Known) {
-	lacking, _, _ := v.descents(target, known)
+	lacking, _, _ := v.prover.descents(target, known)
 	for known.Tips = slices.Clip(known.Tips); len(pages) < limit; {
-		page, used, ok := v.firstPage(lacking, known.Tips)
+		page, used, ok := v.prover.firstPage(lacking, known.Tips)
 		if !ok || used == len(lacking) {
 			break
 		}
@@ -102,16 +102,25 @@ func (v *Verifier) FullPages(target Ref, known Known, limit int) (pages []Proof,
 	return pages, known
 }
 
+// prover finds in the archive the links that a receiver lacks, and cuts them into pages.
+type prover struct {
+	*basis
+	traced map[quorum.Hash][]Ref // the parents of some keys, all of which the archive holds
+}
+
+// reset forgets what has been read. It must follow any removal of links from the archive.
+func (p *prover) reset() { p.traced = nil }
+
 // descents returns the keys that a receiver lacks to reach one, parents first, unless it must describe a wider scope.
-func (v *Verifier) descents(target Ref, known Known) (lacking []descent, widen *address.Prefix, ok bool) {
+func (p *prover) descents(target Ref, known Known) (lacking []descent, widen *address.Prefix, ok bool) {
 	ahead := func(h Ref) bool { return h.Prefix.Overlaps(target.Prefix) && h.Generation > target.Generation }
 	if slices.Contains(known.Heads, target) || slices.ContainsFunc(known.Heads, ahead) {
 		return nil, nil, true
 	}
-	if key, ok := v.Lookup(target.ID); !ok || key.Ref != target {
+	if key, ok := p.archive.lookup(target.ID); !ok || key.Ref != target {
 		return nil, nil, false
 	}
-	lacking, scope, complete := v.lacking(target, known)
+	lacking, scope, complete := p.lacking(target, known)
 	if scope != known.Scope {
 		return nil, &scope, true
 	}
@@ -132,7 +141,7 @@ type descent struct {
 
 // lacking walks back from a key to those that the receiver holds, which the
 // first key always is. It also returns the scope that the walk turned out to need.
-func (v *Verifier) lacking(key Ref, known Known) (lacking []descent, scope address.Prefix, complete bool) {
+func (p *prover) lacking(key Ref, known Known) (lacking []descent, scope address.Prefix, complete bool) {
 	seen := make(map[Ref]bool, len(known.Heads)+len(known.Tips))
 	for _, ref := range slices.Concat(known.Heads, known.Tips) {
 		seen[ref] = true
@@ -150,7 +159,7 @@ func (v *Verifier) lacking(key Ref, known Known) (lacking []descent, scope addre
 			}
 			continue
 		}
-		parents, ok := v.trace(key)
+		parents, ok := p.trace(key)
 		complete = complete && ok
 		lacking, stack = append(lacking, descent{key, parents}), append(stack, parents...)
 	}
@@ -159,19 +168,19 @@ func (v *Verifier) lacking(key Ref, known Known) (lacking []descent, scope addre
 
 // trace is Parents by reference. Every page of a long chain is found by walking
 // back over all the later ones, so it remembers what it has read.
-func (v *Verifier) trace(child Ref) ([]Ref, bool) {
-	if refs, ok := v.traced[child.ID]; ok {
-		v.archive.reads++
+func (p *prover) trace(child Ref) ([]Ref, bool) {
+	if refs, ok := p.traced[child.ID]; ok {
+		p.archive.reads++
 		return refs, true
 	}
-	refs, ok := v.parentRefs(child)
+	refs, ok := p.archive.parentRefs(child)
 	if !ok {
 		return nil, false
 	}
-	if v.traced == nil || len(v.traced) == maxTraced {
-		v.traced = map[quorum.Hash][]Ref{}
+	if p.traced == nil || len(p.traced) == maxTraced {
+		p.traced = map[quorum.Hash][]Ref{}
 	}
-	v.traced[child.ID] = refs
+	p.traced[child.ID] = refs
 	return refs, true
 }
 
@@ -182,7 +191,7 @@ func (k *Known) describes(p address.Prefix) bool {
 
 // firstPage never parts the halves of a merge, since a lone half moves no tip,
 // unless the receiver has accepted the other. It also returns how many keys the page makes.
-func (v *Verifier) firstPage(lacking []descent, tips []Ref) (proof Proof, used int, ok bool) {
+func (p *prover) firstPage(lacking []descent, tips []Ref) (proof Proof, used int, ok bool) {
 	var last quorum.Hash // the key that the last link made, if it made just one
 	sent := map[quorum.Hash]bool{}
 	for _, d := range lacking {
@@ -194,11 +203,11 @@ func (v *Verifier) firstPage(lacking []descent, tips []Ref) (proof Proof, used i
 			if sent[parent.ID] {
 				continue
 			}
-			link, ok := v.Successor(parent.ID)
+			link, ok := p.archive.successor(parent.ID)
 			if !ok {
 				return Proof{}, 0, false
 			}
-			if sent[parent.ID] = true; link.Kind.Merges() && slices.Contains(tips, link.HalfRef(v.network, parent)) {
+			if sent[parent.ID] = true; link.Kind.Merges() && slices.Contains(tips, link.HalfRef(p.network, parent)) {
 				continue
 			}
 			if parent.ID == last {

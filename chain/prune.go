@@ -20,6 +20,9 @@ const (
 
 // pruning is a pass over the archive that is under way.
 type pruning struct {
+	*basis
+	keyring *keyring
+
 	cutoff time.Time
 	keep   map[quorum.Hash]bool
 	// unmarked are kept keys whose parents are yet to be marked, or were missing.
@@ -39,8 +42,13 @@ func (v *Verifier) Prune(cutoff time.Time) {
 
 // StartPruning begins to drop the keys that expired before cutoff.
 func (v *Verifier) StartPruning(cutoff time.Time) {
-	v.traced, v.goodVouches = nil, nil // or they would fill up with what is never asked for again
-	v.pruning = &pruning{cutoff: cutoff, keep: map[quorum.Hash]bool{}, needed: map[uint32]bool{}, shelf: keyShelf}
+	// Otherwise these two caches would fill up with what is never asked for again.
+	v.prover.reset()
+	v.trails.reset()
+	v.pruning = &pruning{
+		basis: v.basis, keyring: v.keyring,
+		cutoff: cutoff, keep: map[quorum.Hash]bool{}, needed: map[uint32]bool{}, shelf: keyShelf,
+	}
 }
 
 // Pruning reports whether a pruning has steps left.
@@ -49,13 +57,20 @@ func (v *Verifier) Pruning() bool { return v.pruning != nil }
 // PruneStep takes the next step of a pruning, and returns the keys that it has dropped.
 func (v *Verifier) PruneStep() []Trusted {
 	if v.pruning.shelf == originShelf {
-		v.sweepOrigins()
+		if done := v.pruning.sweepOrigins(); done {
+			v.pruning = nil
+		}
 		return nil
 	}
-	if marked := v.markAncestry(); !marked {
+	if marked := v.pruning.markAncestry(); !marked {
 		return nil
 	}
-	return v.sweepKeys()
+	dropped, unlinked := v.pruning.sweepKeys()
+	if unlinked {
+		v.prover.reset()
+		v.history.reset()
+	}
+	return dropped
 }
 
 func (p *pruning) mark(keys ...Trusted) {
@@ -75,14 +90,13 @@ func (p *pruning) spare(key *Key) {
 
 // markAncestry goes on marking the followed keys' ancestors, and reports whether that is done. It comes before
 // every step that drops keys, since other sections may be followed by then, and gaps may have been filled.
-func (v *Verifier) markAncestry() bool {
-	p := v.pruning
-	p.mark(append(v.Followed(), v.network.named(v.network.Genesis()))...)
+func (p *pruning) markAncestry() bool {
+	p.mark(append(keysOf(p.keyring.following()), p.network.named(p.network.Genesis()))...)
 	var orphans []Trusted
 	for marked := 0; marked < pruneStep && len(p.unmarked) > 0; {
 		key := p.unmarked[0]
 		p.unmarked = p.unmarked[1:]
-		if parents, ok := v.Parents(key.Key); ok {
+		if parents, ok := p.archive.parents(key.Key); ok {
 			p.mark(parents...)
 			marked++
 		} else {
@@ -94,16 +108,16 @@ func (v *Verifier) markAncestry() bool {
 	return done
 }
 
-func (v *Verifier) sweepKeys() (dropped []Trusted) {
-	p := v.pruning
+// sweepKeys drops the next few retired keys. It also reports whether any chain in the archive has been cut.
+func (p *pruning) sweepKeys() (dropped []Trusted, unlinked bool) {
 	var retired []Trusted
-	p.cursor = v.archive.scanFrom(keyShelf, p.cursor, pruneReads, func(id quorum.Hash, value []byte) bool {
+	p.cursor = p.archive.scanFrom(keyShelf, p.cursor, pruneReads, func(id quorum.Hash, value []byte) bool {
 		key := new(Key)
 		if wire.Decode(value, key) != nil {
 			return true
 		}
 		ref := Ref{key.Prefix, key.Generation, id}
-		if !p.keep[id] && v.heads.find(ref) == nil && key.Expiry(v.network).Before(p.cutoff) {
+		if !p.keep[id] && p.keyring.heads.find(ref) == nil && key.Expiry(p.network).Before(p.cutoff) {
 			retired = append(retired, Trusted{key, ref})
 		} else {
 			p.spare(key)
@@ -114,69 +128,66 @@ func (v *Verifier) sweepKeys() (dropped []Trusted) {
 		p.shelf = originShelf
 	}
 	if len(retired) > 0 {
-		v.unroot()
+		p.unroot()
 	}
 	for _, key := range retired {
-		link, linked := v.Successor(key.Ref.ID)
-		parents, _ := v.Parents(key.Key)
+		link, linked := p.archive.successor(key.Ref.ID)
+		parents, _ := p.archive.parents(key.Key)
 		if !slices.ContainsFunc(parents, func(parent Trusted) bool { return p.keep[parent.Ref.ID] }) {
-			v.forget(key, link)
+			p.forget(key, link)
 			dropped = append(dropped, key)
 			continue
 		}
 		// A key that split from a kept one stays, as the end of what is held of that chain.
 		p.spare(key.Key)
 		if linked {
-			v.unlink(key, link)
-			v.loosen(key.Ref)
+			p.unlink(key, link)
+			p.keyring.loosen(key.Ref)
+			unlinked = true
 		}
 	}
-	return dropped
+	return dropped, unlinked || len(dropped) > 0
 }
 
 // unroot forgets that the history of a key is complete, unless it is kept.
-func (v *Verifier) unroot() {
-	for _, id := range v.archive.list(rootedShelf) {
-		if !v.pruning.keep[id] {
-			v.archive.drop(rootedShelf, id)
+func (p *pruning) unroot() {
+	for _, id := range p.archive.list(rootedShelf) {
+		if !p.keep[id] {
+			p.archive.drop(rootedShelf, id)
 		}
 	}
 }
 
-// sweepOrigins drops the origins for which neither a key nor a link remains.
-func (v *Verifier) sweepOrigins() {
-	p := v.pruning
+// sweepOrigins drops the origins for which neither a key nor a link remains, and reports whether that ends the pruning.
+func (p *pruning) sweepOrigins() (done bool) {
 	var unused []quorum.Hash
-	p.cursor = v.archive.scanFrom(originShelf, p.cursor, pruneReads, func(origin quorum.Hash, parent []byte) bool {
+	p.cursor = p.archive.scanFrom(originShelf, p.cursor, pruneReads, func(origin quorum.Hash, parent []byte) bool {
 		if slices.Equal(parent, new(quorum.Hash)[:]) && !p.needed[binary.BigEndian.Uint32(origin[:])] {
 			unused = append(unused, origin)
 		}
 		return true
 	})
 	for _, origin := range unused {
-		v.archive.drop(originShelf, origin)
+		p.archive.drop(originShelf, origin)
 	}
-	if p.cursor == nil {
-		v.pruning = nil
-	}
+	return p.cursor == nil
 }
 
 // forget drops a key, and its link if it has one.
-func (v *Verifier) forget(key Trusted, link *Link) {
-	v.unlink(key, link)
-	v.archive.drop(keyShelf, key.Ref.ID)
-	v.archive.drop(supersededShelf, key.Ref.ID)
+func (p *pruning) forget(key Trusted, link *Link) {
+	p.unlink(key, link)
+	p.archive.drop(keyShelf, key.Ref.ID)
+	p.archive.drop(supersededShelf, key.Ref.ID)
 }
 
 // unlink drops a key's link, if it has one.
-func (v *Verifier) unlink(key Trusted, link *Link) {
-	v.traced, v.frontiers, v.runs = nil, nil, nil
-	if v.tie(key.Ref); link == nil {
+func (p *pruning) unlink(key Trusted, link *Link) {
+	if p.keyring.tie(key.Ref); link == nil {
 		return
 	}
-	v.archive.drop(linkShelf, key.Ref.ID)
-	v.archive.save(originShelf, link.Digest(v.network), new(quorum.Hash))
+	p.archive.drop(linkShelf, key.Ref.ID)
+	p.archive.save(originShelf, link.Digest(p.network), new(quorum.Hash))
 	if link.Kind.Merges() {
-		v.archive.drop(halfShelf, key.Pledge)
+		p.archive.drop(halfShelf, key.Pledge)
 	}
 }

@@ -15,8 +15,8 @@ func (v *Verifier) CheckTrail(now time.Time, target Ref, trail []Vouch) error {
 	if len(trail) > MaxDepth || (len(trail) > 0 && trail[0].For != target) {
 		return fmt.Errorf("%w: the trail is not for key %v", ErrInvalid, target)
 	}
-	trail = v.cut(now, trail, nil)
-	if err := v.checkVouches(trail); err != nil {
+	trail = v.trails.cut(now, trail, nil)
+	if err := v.trails.checkVouches(trail); err != nil {
 		return err
 	}
 	if len(trail) == 0 {
@@ -25,21 +25,32 @@ func (v *Verifier) CheckTrail(now time.Time, target Ref, trail []Vouch) error {
 	return nil
 }
 
+// trailChecker finds where a trail can start, and checks its vouches, each once.
+type trailChecker struct {
+	*basis
+	keyring  *keyring
+	branches branches
+
+	goodVouches map[quorum.Hash]bool // by the hash of their whole encoding
+}
+
+func (t *trailChecker) reset() { t.goodVouches = nil }
+
 // cut returns as much of a trail as is worth checking: up to the first signer
 // at which it can start. Failing that, and given a page, it goes up to the last
 // signer that the page might bring within reach.
-func (v *Verifier) cut(now time.Time, trail []Vouch, p *page) []Vouch {
+func (t *trailChecker) cut(now time.Time, trail []Vouch, p *page) []Vouch {
 	hopeful := 0
 	for i := range trail {
-		signer := v.network.named(&trail[i].By)
-		if v.starts(now, signer.Ref) {
+		signer := t.network.named(&trail[i].By)
+		if t.keyring.starts(now, signer.Ref) {
 			return trail[:i+1]
 		}
-		if !v.mayVouch(now, signer) {
+		if !t.keyring.mayVouch(now, signer) {
 			break
 		}
 		if p != nil && (len(p.links) > 0 || len(p.confirmed) > 0) {
-			if _, ok := v.lead(p, signer.Ref.ID); ok {
+			if _, ok := t.branches.lead(p, signer.Ref.ID); ok {
 				hopeful = i + 1
 			}
 		}
@@ -48,32 +59,32 @@ func (v *Verifier) cut(now time.Time, trail []Vouch, p *page) []Vouch {
 }
 
 // starts reports whether a key counts now and is, or just was, followed.
-func (v *Verifier) starts(now time.Time, ref Ref) bool {
-	h := v.heads.find(ref)
+func (k *keyring) starts(now time.Time, ref Ref) bool {
+	h := k.heads.find(ref)
 	if h != nil {
-		return slices.Contains(v.following(), h) && v.counts(now, h)
+		return slices.Contains(k.following(), h) && k.counts(now, h)
 	}
-	if !slices.ContainsFunc(v.following(), func(h *head) bool { return h.Prefix.Overlaps(ref.Prefix) }) {
+	if !slices.ContainsFunc(k.following(), func(h *head) bool { return h.Prefix.Overlaps(ref.Prefix) }) {
 		return false
 	}
-	key, ok := v.Lookup(ref.ID)
-	return ok && v.counts(now, &head{Trusted: key, superseded: v.archive.superseded(ref.ID)})
+	key, ok := k.archive.lookup(ref.ID)
+	return ok && k.counts(now, &head{Trusted: key, superseded: k.archive.superseded(ref.ID)})
 }
 
 // mayVouch reports whether a key inside a trail is live and not known to have retired.
-func (v *Verifier) mayVouch(now time.Time, key Trusted) bool {
-	superseded := v.archive.superseded(key.Ref.ID)
-	if at := v.overtaken(key.Ref); superseded.IsZero() && !at.Before(key.Birth) { // a head born earlier has only outrun it
+func (k *keyring) mayVouch(now time.Time, key Trusted) bool {
+	superseded := k.archive.superseded(key.Ref.ID)
+	if at := k.overtaken(key.Ref); superseded.IsZero() && !at.Before(key.Birth) { // a head born earlier has only outrun it
 		superseded = at
 	}
-	return v.counts(now, &head{Trusted: key, superseded: superseded})
+	return k.counts(now, &head{Trusted: key, superseded: superseded})
 }
 
 // checkVouches checks all about a trail that depends neither on the time nor on who asks.
-func (v *Verifier) checkVouches(trail []Vouch) error {
+func (t *trailChecker) checkVouches(trail []Vouch) error {
 	for i := range trail {
 		vouch, target := &trail[i], trail[0].For.Prefix
-		if i > 0 && vouch.For != trail[i-1].By.Ref(v.network) {
+		if i > 0 && vouch.For != trail[i-1].By.Ref(t.network) {
 			return fmt.Errorf("%w: the trail breaks at key %v", ErrInvalid, vouch.For)
 		}
 		if vouch.For.Prefix.Distance(target) >= vouch.By.Prefix.Distance(target) {
@@ -81,11 +92,11 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 		}
 	}
 	// From the trusted end, so that a forger's own good lists cost nothing.
-	batch := quorum.Batch{Domain: v.network.Summed()}
+	batch := quorum.Batch{Domain: t.network.Summed()}
 	var fresh []quorum.Hash
 	for i := range slices.Backward(trail) {
-		if sum := quorum.Hash(wire.Sum(nil, &trail[i])); !v.goodVouches[sum] {
-			if err := trail[i].addTo(&batch, v.network); err != nil {
+		if sum := quorum.Hash(wire.Sum(nil, &trail[i])); !t.goodVouches[sum] {
+			if err := trail[i].addTo(&batch, t.network); err != nil {
 				return err
 			}
 			fresh = append(fresh, sum)
@@ -95,10 +106,10 @@ func (v *Verifier) checkVouches(trail []Vouch) error {
 		return fmt.Errorf("trail to key %v: %w", trail[0].For, invalid(err))
 	}
 	for _, sum := range fresh {
-		if v.goodVouches == nil || len(v.goodVouches) == maxGoodVouches {
-			v.goodVouches = map[quorum.Hash]bool{}
+		if t.goodVouches == nil || len(t.goodVouches) == maxGoodVouches {
+			t.goodVouches = map[quorum.Hash]bool{}
 		}
-		v.goodVouches[sum] = true
+		t.goodVouches[sum] = true
 	}
 	return nil
 }

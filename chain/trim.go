@@ -29,7 +29,7 @@ func (v *Verifier) Trim(now time.Time, proof *Proof) *Proof {
 
 // leadsOn reports whether a link that is not accepted might lead to a new head.
 func (v *Verifier) leadsOn(now time.Time, link *Link) bool {
-	parent, known := v.lead(new(page), link.Parent)
+	parent, known := v.branches.lead(new(page), link.Parent)
 	if !known {
 		return false
 	}
@@ -46,8 +46,8 @@ func (v *Verifier) showsFork(link Link) bool {
 
 // confirmsNews reports whether a proof's checkpoint or trail is good, and is for a key that v has not accepted.
 func (v *Verifier) confirmsNews(now time.Time, proof *Proof) bool {
-	if c := proof.Checkpoint; c != nil && !v.accepted(c.For.ID) && c.Check(v.network, now) == nil {
+	if c := proof.Checkpoint; c != nil && !v.archive.accepted(c.For.ID) && c.Check(v.network, now) == nil {
 		return true
 	}
-	return len(proof.Trail) > 0 && !v.accepted(proof.Trail[0].For.ID) && v.CheckTrail(now, proof.Trail[0].For, proof.Trail) == nil
+	return len(proof.Trail) > 0 && !v.archive.accepted(proof.Trail[0].For.ID) && v.CheckTrail(now, proof.Trail[0].For, proof.Trail) == nil
 }

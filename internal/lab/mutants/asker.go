@@ -10,11 +10,11 @@ func forkedAsker() []mutant {
 		suite{pkg: "./internal/daemon/node", tests: "TestACapturedSectionCannotSay"}, "through the middleman",
 	}, {
 		"two trails: one is kept through a move", "chain/verifier.go",
-		"if home != v.home {", "if false {",
+		"if home != v.keyring.home {", "if false {",
 		suite{pkg: "./chain", tests: "TestOneSectionIsNotTwoWitnesses"}, "Add: accepted",
 	}, {
 		"two trails: one will do from an expired key", "chain/confirm.go",
-		"!v.forgeable(now, key) ||", "true ||",
+		"!cs.forgeable(now, key) ||", "true ||",
 		story("a_captured_section_vouches"), "the verdict is accepted",
 	}, {
 		"two trails: they may share a section", "chain/confirm.go",
@@ -26,27 +26,27 @@ func forkedAsker() []mutant {
 		story("a_captured_section_vouches_twice"), "one through the other: the verdict",
 	}, {
 		"two trails: a live head is a witness beside its own region", "chain/confirm.go",
-		" && v.avoids(c, h.Prefix)", "",
+		" && cs.avoids(c, h.Prefix)", "",
 		story("a_captured_section_vouches_for_its_merge"), "with a trail: the verdict",
 	}, {
 		"forked asker: its absorbed yield is not followed", add,
-		rule, "next = nil",
+		"next = u.branches.absorbedYield(h)", "next = nil",
 		suite{pkg: "./internal/protocol/core", tests: "TestThoseWhoHearOfTheAskersForkFirst"}, "to the sibling ends in",
 	}, {
-		"forked asker: any yield is followed once one is absorbed", add,
-		"yield := v.pool.byDigest[absorption.Half.Yield]", "for _, c := range v.pool.from[h.Ref.ID] {\nif c.Kind == Yield {\nreturn c\n}\n}\nvar yield *candidate",
+		"forked asker: any yield is followed once one is absorbed", "chain/branches.go",
+		"yield := b.pool.byDigest[absorption.Half.Yield]", "for _, c := range b.pool.from[h.Ref.ID] {\nif c.Kind == Yield {\nreturn c\n}\n}\nvar yield *candidate",
 		story("absorption_comes_first"), "absorbs another yield: the verdict",
 	}, {
-		"forked asker: a yield is followed that makes no merge", add,
-		"v.mergeWithAccepted(yield.parent, yield.Link); !ok", "v.mergeWithAccepted(yield.parent, yield.Link); !ok && false",
+		"forked asker: a yield is followed that makes no merge", "chain/branches.go",
+		"b.keyring.mergeWithAccepted(yield.parent, yield.Link); !ok", "b.keyring.mergeWithAccepted(yield.parent, yield.Link); !ok && false",
 		story("makes_no_merge"), "names that yield: the verdict",
 	}, {
 		"forked asker: an absorption revives an expired key", add,
-		"len(links) == 0 || !u.counts(now, h)", "len(links) == 0 || !u.counts(now, h) && u.absorbedYield(h) == nil",
+		"len(links) == 0 || !u.keyring.counts(now, h)", "len(links) == 0 || !u.keyring.counts(now, h) && u.branches.absorbedYield(h) == nil",
 		story("its_key_has_expired"), "the sibling's absorption: the verdict",
 	}, {
-		"forked asker: an absorption counts before it is accepted", add,
-		"absorption, ok := v.Successor(", "if c, ok := v.Candidate(v.Head(h.Prefix.Sibling().First()).Ref.ID); ok && c.Kind == Absorb {\nreturn v.pool.byDigest[c.Half.Yield]\n}\nabsorption, ok := v.Successor(",
+		"forked asker: an absorption counts before it is accepted", "chain/branches.go",
+		"absorption, ok := b.archive.successor(", "if cs := b.pool.from[b.keyring.head(h.Prefix.Sibling().First()).Ref.ID]; len(cs) > 0 && cs[len(cs)-1].Kind == Absorb {\nc := cs[len(cs)-1]\nreturn b.pool.byDigest[c.Half.Yield]\n}\nabsorption, ok := b.archive.successor(",
 		story("absorption_is_not_proved"), "under an expired key: the verdict",
 	}}
 }

@@ -15,7 +15,7 @@ func firstContact() []mutant {
 		story("not_warranted"), "for another section: the verdict",
 	}, {
 		"base: a start at an expired key", base,
-		" && key.Live(v.network, now), nil", ", nil",
+		" && key.Live(pc.network, now), nil", ", nil",
 		story("not_warranted"), "has expired: the verdict",
 	}, {
 		"base: a start with another key's checkpoint", base,
@@ -43,7 +43,7 @@ func firstContact() []mutant {
 		simulated("TestANewcomerIsSeated"), "it walked",
 	}, {
 		"base: a node that needs trails for links from live keys", "chain/add.go",
-		"u.follow(now, u.advancing())", "u.follow(now, u.following())",
+		"u.follow(now, u.branches.advancing())", "u.follow(now, u.keyring.following())",
 		atlas("TestANodeFollowsADistant"), "does not follow",
 	}, {
 		"base: an anchor that lets distant keys lapse", "internal/protocol/trust/trust.go",
@@ -55,11 +55,11 @@ func firstContact() []mutant {
 		simulated("TestLeaversStay"), "lacks the ancestry",
 	}, {
 		"base: any section's table", base,
-		"!ok || !own.Prefix.Contains(v.home)", "!ok",
+		"!ok || !own.Prefix.Contains(pc.keyring.home)", "!ok",
 		story("tables_that_do_not_count"), "a key in its root: the verdict",
 	}, {
 		"base: a retired key's table", base,
-		"!v.counts(now, &head{Trusted: own, superseded: v.archive.superseded(id)})", "false",
+		"!pc.keyring.counts(now, &head{Trusted: own, superseded: pc.archive.superseded(id)})", "false",
 		story("tables_that_do_not_count"), "has retired: the verdict",
 	}, {
 		"base: any key with a listed prefix", base,
@@ -67,11 +67,11 @@ func firstContact() []mutant {
 		story("does_not_have"), "the path to another key.*: the verdict",
 	}, {
 		"base: a table certificate without a quorum", base,
-		"return true, base.Certificate.Check(v.network, own)", "return true, nil",
+		"return true, base.Certificate.Check(pc.network, own)", "return true, nil",
 		story("does_not_have"), "by too few: the verdict",
 	}, {
 		"base: a pledge that the own half does not name", base,
-		" && link.Digest(v.network) == half.Pledges[Side(key.Prefix)]", "",
+		" && link.Digest(pc.network) == half.Pledges[Side(key.Prefix)]", "",
 		story("from_its_pledge"), "another key and its pledge",
 	}, {
 		"base: a half of a merge that does not confirm the other", "chain/add.go",
@@ -110,8 +110,8 @@ func firstContact() []mutant {
 		"base.Certificate = chain.ByCertificate, *certificate\n\treturn base, true", "base.Certificate = chain.ByCertificate, *certificate\n\treturn base, false",
 		simulated("TestANewClientWalks"), "the client took",
 	}, {
-		"base: following a branch that was replaced", "chain/add.go",
-		"accepted.conflict = v.replaced(key)", "",
+		"base: following a branch that was replaced", "chain/branches.go",
+		"accepted.conflict = b.keyring.replaced(key)", "",
 		story("only_once_that_has_expired"), "the replaced branch goes on",
 	}}
 }
