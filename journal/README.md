@@ -130,6 +130,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [A waiting client backs off on a signed word](busy-word.md)
 - [Attackers, and what they broke](attackers.md)
 - [The tiers of tests](test-tiers.md)
+- [Runs of the tests, and tests that were replaced](test-runs.md)
 - [Tests that failed by chance](failures-by-chance.md)
 - [The promises at aae01a19](promises-at-aae01a19.md)
 - [The checks of the promises, run by run](audits.md)

@@ -105,4 +105,49 @@ few minutes the check allowed that. The rule for seating was mended instead. The
 - **A made-up key is cheap to name and dear to look for.** With 3 forgers in each section of 10, on a path of 6 sections, the network sent
   504,000 frames where it sent 35,000 with as many silent members. A search now stays narrow while the section keeps answering. On a
   path of 3 that cut 77,000 frames to 44,000, and under old keys 57,000 to 29,000. Nothing was late, but the simulator does not
-  charge for CPU, and real processes do: see `harsh-attack` in [testing.md](../docs/testing.md).
+  charge for CPU, and real processes do: see `harsh-attack` in [the runs](test-runs.md#real-processes).
+
+## What each attacker does
+
+Each is in `internal/lab/attack`: a wrapper round the production machine, with real keys that its group pools.
+The same code runs in the simulator (`--faults forge`) and, for those that the format names, in workloads (`"do": "forge"`).
+All that they know of the messages of a sync is in `sync.go`. Those that meddle with mail claim the best score, so that they lead their sections and are their neighbours' next hops.
+
+| | What it does |
+|---|---|
+| `silent` | Greets and answers pings, but never signs, stores or forwards, and leaves clients hanging. |
+| `forge` | Invents, alters and replays messages, forwarded calls, parcels, proposals, certificates, receipts, acknowledgements, links, vouches and checkpoints, to peers and to clients. |
+| `equivocate` | Proposes two successors, backs whatever each member wants, signs unseen, and seeks certificates for two messages with one number, under key after key. |
+| `old_key_fork` | With all the secrets of an old key, offers everyone a rival branch, sometimes without end, and mail and receipts under it. |
+| `black_hole` | Confirms packets and drops them, and greets the source of each parcel and offer as if it had arrived. Floods wide questions with junk answers, and races spent copies ahead. |
+| `lie_in_sync` | Hides, invents and overstates boxes, names trees that it never gives out, and shows bad evidence. As the leader, proposes such a state, with true or forged reports. |
+| `usurp` | Whenever it leads, proposes a renewal that would make it the next leader too. |
+| `withhold` | Has streams of its own certified, keeps the certificates, and forks each at any number. It then plants their starts in some inboxes: at once, in a handover, under a new key, or as the old one retires. In syncs it shows only their last pages. |
+| `choose_birth`, `rewrite_join` | As the leader, dates a key nearly as far ahead or back as is allowed, or lists newcomers at its own endpoints. |
+| `plant_trail` | Brings its fellows each new distant key first, with a trail that nobody signed. |
+| `spoil_links` | Relays promptly, and spoils one signature in the links that it carries. |
+| `storm` | Leaves whenever it is listed, and shows its old tickets whenever it is not. |
+| `phantom_ack`, `litter` | Acknowledges streams that never existed, or fills disks with evidence of forks. |
+| `censor`, `claim_full` | As the leader, serves half of the senders. It ignores the rest, or tells them that the section is full. |
+| `dawdle` | As the leader, takes each step of a message's way only after 0.7 of a timeout. |
+| `never_relay`, `greet_idle`, `drop_half` | As the leader, lets no parcel leave; or greets every parcel and ignores its certificate; or loses half of what it is sent. |
+| `claim_busy`, `raise_lag`, `hide_lag` | Says in every receipt that its section is busy; or in every vote that the proposal waited an hour, or not at all. |
+| `stall_clients` | Tells every sender to wait, with its section's last word that it was busy, and does nothing. |
+| `junk_parcels` | Sends its leader half a mebibyte a second of parcels without certificates, in other nodes' names. |
+| `poison_table` | Reports made-up keys of the neighbours. It needs over a third, and is only in `beyond_test.go`, which measures [how far harm spreads](security-analysis.md#how-far-the-harm-spreads). |
+| `stuff` and four variants | Fills its fellows' outboxes with mail that it never carries: at all of them, at too few, in two versions, in thousands of streams, or through syncs. Only in `stuff_test.go`. |
+
+Each counts what it sent and what came back. A scenario fails if a count that it depends on is zero, and a workload
+if an attacker counted nothing.
+
+## What attacks each promise
+
+Tests are in `internal/lab/sim` unless another place is named. Names that end in `.json` are workloads.
+
+| | What the simulator checks in every run | What attacks it |
+|---|---|---|
+| **P1** Nothing is accepted without a chain | Every link and attestation that anyone accepts is counted again, by the simulator's own rule. No honest node stores a forged payload, and nobody reads what was not sent. | `TestNothingForgedByExactlyAThirdIsAccepted`; in `chain`, `TestNoFakeIsEverAccepted` and `TestCorruptingAnyByteOfAProof`; in `client`, `TestBadMembersCannotChangeWhatIsRead`; `testdata/vectors/attacks.json` |
+| **P2** One successor for each key | All honest nodes and applications together hold one chain. Every fork offered is reported, and no other. | `TestStalePartiesMeetARivalBranchFirst`, `TestHandoversGoOnWithUnderAThirdOfEverySectionHostile`, twins; in `internal/protocol/agreement`, `TestChaos`; the models of agreement and merging |
+| **P3** Delivered means on disk, once and in order | Each honest signer had synced the message, and all that earlier keys attested. No number is certified twice. At the end a quorum holds all unread mail, and it is read again. | Power lost at a write or a handover; torn, full, wiped and rolled-back disks; `TestMembersThatMissedMailFindItAtAHandover`, `TestMailStaysReadableWithTwelveOfTwentyFiveGone`, `TestSurvivorsServeTheirMail`, the scenarios of `wedge_test.go`; the model of handover; `blackout.json`, `kill-12.json` |
+| **P4** Never dropped, and delivered within 30 s | No message is older than 30 s since its posting or the last outage that it met. No outbox trims what no quorum has synced. | `TestAFalseReceiptReleasesNothing`, `TestMessagesCrossLongPathsWithUnderAThirdOfEverySectionHostile`, the five-minute partitions in `partition_test.go`; `partition-*.json`, `in-flight.json` |
+| **P5** Proofs carry only new links | At every turn: no answer to a question, a parcel or a forwarded call has a link that was on its asker's disk when it asked, and no coordinator hands a member one twice. At the end, after a round of messages and sometimes a restart, no honest party sends another a link that it has. [What that leaves out](security-analysis.md#what-p5-leaves-out). | `TestAVerifierCatchesUpOnFourHundredHandovers`; in `chain`, `TestProverSendsExactlyWhatIsLacking`; in `client`, `TestEachLinkIsFetchedOnce`; `stale.json` |

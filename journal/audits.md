@@ -165,7 +165,7 @@ No run had a wrong answer, a loss, a duplicate, a reordering or an accepted fork
   `client.Never` nothing moved the stream to another. Such a client now asks other members for the receipt (ada3dc0). The workload has not been changed.
 - **Between nodes, P5 is not exact** while keys change. Of the links that nodes received, they already had 294 of 394,267 in the first run,
   with attackers about; 2,956 of 71,528 in `reshape.json`; and 10 of 580 on the 30 machines. Lately it was 537 of 474,519 in `audit.json`, and 26 of 691 on the machines. Only a quiet network is checked for none.
-- **A hostile third can stop mail in two known ways**, which no recorded run tried: black holes under a lag of 1 s or more, and a member that fills its section's allowance of outboxes. See [the open failures](../docs/testing.md#open-failures).
+- **A hostile third can stop mail in two known ways**, which no recorded run tried: black holes under a lag of 1 s or more, and a member that fills its section's allowance of outboxes. See [the open failures](test-runs.md#open-failures).
 - **Damage to two blocks of the store's very last record** is taken for a torn write, and that sync is lost in silence. (Damage within one block of 4 KiB is repaired.) The node is then one with [an old disk](../docs/peer-protocol.md#old-and-empty-disks).
 
 ### After hubs, datagrams and the collector
@@ -259,7 +259,7 @@ In the second, 2,452 outboxes and 534 inboxes of 2,918 streams had been. Between
 
 No run had a wrong answer, a loss, a duplicate, a reordering or an accepted fork. **That says little about 65 to 74.** At a1b4f02, which passed, one hostile member could have
 unread mail dropped after a discard (mended in a07f22a), and anyone on a client's path could say falsely where its stream had ended (078f5ad). Reading found those, and no workload tries either.
-Nor does a pass mean that P4 always holds: [some seeds of the simulator still miss it](../docs/testing.md#open-failures).
+Nor does a pass mean that P4 always holds: [some seeds of the simulator still miss it](test-runs.md#open-failures).
 
 ### After devices, the floor, spent keys and ranked flights
 

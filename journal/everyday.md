@@ -60,3 +60,22 @@ Two things passed the rules, and should not be so:
 
 - At e37dad4e a `send` with state was refused for 20 s in both `reboots*`, while all four anchors were off and the section was serving. The earlier runs had no such refusal. Stopping only the four anchors does not reproduce it.
 - After a rollback at f5a9cfc6, `send` named only its last message to each recipient as perhaps lost, though 13 were. The judge asks for a report from each sender, and not for each message.
+
+## The schedules
+
+In `make everyday` each node and each user has a machine of its own: a network namespace, and an ext4 disk that forgets what was not synced when it loses power.
+The users are `send`, `recv`, two devices, a gateway, a Go application, and drains with no state. A schedule takes up to seven minutes and about a core, and as many run at once as there are cores.
+It needs iproute2, util-linux, `mkfs.ext4` and loop devices.
+
+| [Schedules](../internal/livetest/record/everyday_schedules_linux_test.go) | Faults |
+|---|---|
+| `power`, `power-in-split`, `dark-power` | Power cuts of everything, with slow boots; during a split and a merge; and with no connection closed |
+| `shutdown*`, `rolling-sigterm`, `reboots*` | SIGTERM to all nodes or to each in turn, and slow reboots, with and without tickets |
+| `upgrade`, `hasty-upgrade` | Restarts as another build, and with no wait for readiness |
+| `four-*` | The same on the manual's four hosts, and the loss of one's store |
+| `laptops`, `uplink`, `roaming` | Users sleep for longer than a key lives, lose their lines, or change their addresses. After a change a receipt may take 5 s. |
+| `sleepy-nodes`, `silent-members` | Up to seven members sleep. Most POSTs to a gateway must then take under a second. |
+| `backups` | Users and two nodes are put back to before a split and a merge |
+| `restore-three-*` | Three of four hosts are put back. The network may wait for its operator, and must then lose nothing. |
+| `restore-all-*` | All four are put back. Mail since the backup may be lost, if its sender reports the rollback. |
+| `defaults-*` | No fault of the network: mistakes with devices, two clients of one identity, and a client killed offline |

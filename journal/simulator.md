@@ -99,7 +99,7 @@ should have merged. The check is strict again, and the bug [fixed](merging.md#ho
 The next campaign stranded eight newcomers for good. A node that knows a key but not its census
 has its members' names and no addresses, and spent most of its questions on them. It now asks only those it can dial (9a95867).
 So **run the whole campaign after every change to the protocol**: the bug showed in one of 1,250.
-What still fails is in [testing.md](../docs/testing.md#open-failures).
+What still fails is in [the list of open bugs](bugs/README.md).
 
 Several of the late failures began with leavers taking a section down to one or two members, which nothing then forbade. One hostile
 node is then more than a third of it.

@@ -4,7 +4,7 @@ State: open.
 
 **Found by.** The review of 273faac, among what that build's documents and tests already admitted.
 
-**How it showed.** Tests were loosened when the message path was replaced, and when leaders came to give credit. [docs/testing.md](../../docs/testing.md#tests-that-were-replaced) lists them.
+**How it showed.** Tests were loosened when the message path was replaced, and when leaders came to give credit. [The journal](../test-runs.md#tests-that-were-replaced) lists them.
 
 **Cause.** The new path trades these for recovery from overload. It retries by offers, keeps mail for a dark section at the entrance, and lets a member judge its leader only by its own turn.
 

@@ -108,7 +108,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 - **A hostile leader had honest members vouch for its lie (P4).** It said that it was full, and calm members repeated that to their clients, although each then served the call itself within a second.
   So a client heard it from more than a third, believed it, and gave each liar 20 s (1077, 3577, 7405; `TestAClientDoesNotRememberAFullSectionThatSoonServedIt`). A client now remembers the word only once its wait has borne it out.
   We first had calm members keep the word to themselves. Those seeds passed, but a client then no longer slowed down after an honest burst, and `TestStuffedOutboxesBuryNoAcceptedMail` failed. We first suspected credit and closing streams, and neither was at fault.
-- A client counted members that had refused towards the third among whom an honest one is at work. So after a handover it called liars one at a time, for 7 s each (seen in 6878, which [still fails](../../docs/testing.md#open-failures) for another reason; `TestAClientThatManyHaveRefusedStillCallsInPairs`).
+- A client counted members that had refused towards the third among whom an honest one is at work. So after a handover it called liars one at a time, for 7 s each (seen in 6878, which [still fails](../test-runs.md#open-failures) for another reason; `TestAClientThatManyHaveRefusedStillCallsInPairs`).
 - After a revival a client still went by the word of members that had lost power minutes before, and gave silent ones 7 s each (86; `TestAClientStartsOverOnceItsSectionsKeyHasExpired`).
 - After two pauses an idle section went on taking 2.3 s for each round, because a turn without any measurable wait did not lower the lag (8377, and probably 2601; `TestTheLagFallsAfterAPauseThoughNoFrameWaitsAtAll`).
   That takes a clock too coarse to measure a short wait, or a simulated machine with CPU to spare.

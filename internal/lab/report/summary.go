@@ -1,5 +1,3 @@
-// Package report turns what each host saw of a run into one report. A host's
-// Summary is small, and summaries merge without loss.
 package report
 
 import (

@@ -12,7 +12,7 @@ import (
 )
 
 // These scenarios turn the message path against its users, and measure how long honest mail then waits.
-// The times are simulated, and so the same on any machine. docs/testing.md has the figures.
+// The times are simulated, and so the same on any machine. journal/test-runs.md has figures.
 
 var abuseSeed = flag.Uint64("abuse-seed", 1, "the seed of the scenarios that measure honest mail under attack")
 

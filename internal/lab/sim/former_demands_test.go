@@ -13,7 +13,7 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Each test here demands what another did before it was loosened. docs/testing.md lists the pairs.
+// Each test here demands what another did before it was loosened. journal/test-runs.md lists the pairs.
 
 func TestAllMailForASectionThatIsCutOffIsAcceptedDespiteStuffers(t *testing.T) {
 	t.Parallel()

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Each test here demands what another did before it was loosened. docs/testing.md lists the pairs.
+// Each test here demands what another did before it was loosened. journal/test-runs.md lists the pairs.
 
 func TestOnlyTwoSmallPacketsAskAfterASlowParcel(t *testing.T) {
 	t.Parallel()
