@@ -6,8 +6,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"math"
 	"net/url"
@@ -15,11 +13,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
 
 const never = math.MaxInt64
 
-// toldFault is one line of a file of faults. Its times are the record's: microseconds since 1970.
+// toldFault is one line of a file of faults. Its times are microseconds since 1970.
 type toldFault struct {
 	from, to int64
 	name     string
@@ -62,18 +64,18 @@ func (f toldFault) strikes(api string) bool {
 }
 
 // stopped names the keys that served during the fault, and that it left without a quorum.
-func (f toldFault) stopped(g graph, apis map[H]string) (keys []string) {
+func (f toldFault) stopped(g spec.Graph, apis map[H]string) (keys []string) {
 	if f.name == "leave" { // A leaver serves until its seat is handed over.
 		return nil
 	}
-	for id, k := range g.keys {
-		replaced := len(g.out[id]) > 0 && int64(g.out[id][0].birth)*1000 < f.from
-		if replaced || int64(k.birth)*1000 > f.to {
+	for id, k := range g.Keys {
+		replaced := len(g.Out[id]) > 0 && int64(g.Out[id][0].Birth)*1000 < f.from
+		if replaced || int64(k.Birth)*1000 > f.to {
 			continue
 		}
-		left := slices.DeleteFunc(slices.Clone(k.roster), func(member H) bool { return f.strikes(apis[member]) })
-		if len(left) < quorum(len(k.roster)) {
-			keys = append(keys, fmt.Sprintf("%v with %d of %d", k.Ref, len(left), len(k.roster)))
+		left := slices.DeleteFunc(slices.Clone(k.Roster), func(member H) bool { return f.strikes(apis[member]) })
+		if len(left) < spec.Quorum(len(k.Roster)) {
+			keys = append(keys, fmt.Sprintf("%v with %d of %d", k.Ref, len(left), len(k.Roster)))
 		}
 	}
 	slices.Sort(keys)
@@ -81,12 +83,12 @@ func (f toldFault) stopped(g graph, apis map[H]string) (keys []string) {
 }
 
 // withFaults starts a phase at each fault, and marks those that were outages.
-func withFaults(events []Event, g graph, faults []toldFault) ([]Event, error) {
-	first, last := events[0].T, events[len(events)-1].T
+func withFaults(events []Event, g spec.Graph, faults []toldFault) ([]Event, error) {
+	first, last := events[0].At.UnixMicro(), events[len(events)-1].At.UnixMicro()
 	apis := map[H]string{}
 	for _, e := range events {
-		if e.Kind == "node" {
-			apis[H(e.Bytes)] = e.Node
+		if e.What == judge.Fault && e.Bytes != nil {
+			apis[H(e.Bytes)] = e.Actor
 		}
 	}
 	events = slices.Clone(events)
@@ -95,36 +97,27 @@ func withFaults(events []Event, g graph, faults []toldFault) ([]Event, error) {
 			return nil, fmt.Errorf("the fault %s starts outside the record", f.name)
 		}
 		events = slices.DeleteFunc(events, func(e Event) bool {
-			during := f.from <= e.T && e.T <= f.to
-			return e.Name == comesBack && during && f.strikes(e.Node)
+			during := f.from <= e.At.UnixMicro() && e.At.UnixMicro() <= f.to
+			return strings.HasPrefix(e.Detail, comesBack) && during && f.strikes(e.Actor)
 		})
-		events = append(events, Event{Kind: "phase", T: f.from, Name: f.name})
+		from, to := time.UnixMicro(f.from), time.UnixMicro(min(f.to, last))
+		events = append(events, Event{What: judge.Phase, At: from, Detail: f.name})
 		stopped := strings.Join(f.stopped(g, apis), ", ")
 		if stopped != "" {
 			fmt.Printf("%s is an outage: it left %s\n", f.name, stopped)
-			events = append(events, Event{Kind: "outage", T: f.from, Note: stopped})
-			events = append(events, Event{Kind: "heal", T: min(f.to, last)})
+			events = append(events, Event{What: judge.Outage, Since: from, At: to, Detail: stopped})
 		}
 	}
-	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.T, b.T) })
+	slices.SortStableFunc(events, byTime)
 	return events, nil
 }
 
 func annotate(recordFile, faultsFile, newFile string) bool {
-	faults, events := must(parseFaults(string(must(os.ReadFile(faultsFile))))), readRecord(recordFile)
-	loadNetwork(events[0].Bytes)
-	g := newGraph()
-	for _, e := range events {
-		if e.Kind == "step" {
-			g.addSteps([][]byte{e.Bytes})
-		}
-	}
-	events = must(withFaults(events, g, faults))
+	faults, events := must(parseFaults(string(must(os.ReadFile(faultsFile))))), must(judge.Load(recordFile))
+	events = must(withFaults(events, judge.Judge(events).Graph, faults))
 	file := must(os.Create(newFile))
 	w := bufio.NewWriter(file)
-	for _, e := range events {
-		check(json.NewEncoder(w).Encode(e))
-	}
+	check(judge.Save(w, events...))
 	check(w.Flush())
 	check(file.Close())
 	return true

@@ -16,10 +16,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
 
 func probe(name string, ok bool, detail string) {
-	note(Event{Kind: "probe", Name: name, Bad: !ok, Note: detail})
+	note(outcome(name, ok, detail))
 	if !ok {
 		say("API FAILED: %s: %s", name, detail)
 	}
@@ -32,12 +34,12 @@ func expect(name string, err error, want ...string) {
 func offer(api string, wait time.Duration, messages ...[]byte) (accepted, delivered *Pos, err error) {
 	err = streaming(api, "Send", obj{"messages": messages}, wait, func(r response) time.Duration {
 		if outbox := cmp.Or(r.Certified, r.Accepted); outbox != nil {
-			a, _ := decode(outbox.Attestation, (*dec).attestation)
-			accepted = &a.pos
+			a, _ := decode(outbox.Attestation, (*dec).Attestation)
+			accepted = &a.Position
 		}
 		if r.Delivered != nil {
-			a, _ := decode(r.Delivered.Attestation, (*dec).attestation)
-			delivered = &a.pos
+			a, _ := decode(r.Delivered.Attestation, (*dec).Attestation)
+			delivered = &a.Position
 		}
 		return wait
 	})
@@ -47,7 +49,7 @@ func peek(n Node, pass []byte) (got []Message, err error) {
 	err = streaming(n.api, "Read", obj{"pass": pass}, 3*time.Second, func(r response) time.Duration {
 		for _, run := range r.Runs {
 			for _, b := range run.Messages {
-				got = append(got, must(decode(b, (*dec).message)))
+				got = append(got, must(decode(b, (*dec).Message)))
 			}
 		}
 		if r.CaughtUp {
@@ -68,27 +70,27 @@ func attack() {
 	read := func(n Node, pass []byte) error { _, err := peek(n, pass); return err }
 	s := alice.streamTo(bob.addr)
 	m1 := alice.message(s, Pos{}, []byte("one"))
-	m2 := alice.message(s, m1.pos(), random(65536))
-	expect("takes an empty payload", send(alice.message(alice.streamTo(eve.addr), Pos{}, nil).enc()), "OK")
-	expect("refuses a gap", send(m2.enc()), "GAP")
-	expect("takes 65,536 bytes", send(m1.enc(), m2.enc()), "OK")
+	m2 := alice.message(s, position(m1), random(65536))
+	expect("takes an empty payload", send(alice.message(alice.streamTo(eve.addr), Pos{}, nil).Encode()), "OK")
+	expect("refuses a gap", send(m2.Encode()), "GAP")
+	expect("takes 65,536 bytes", send(m1.Encode(), m2.Encode()), "OK")
 	each(l[:8], func(n Node) {
-		_, _, err := offer(n.api, 5*time.Second, m1.enc(), m2.enc())
+		_, _, err := offer(n.api, 5*time.Second, m1.Encode(), m2.Encode())
 		expect("takes a replay", err, "OK")
 	})
-	m3 := alice.message(s, m2.pos(), []byte("three"))
-	expect("refuses 65,537 bytes", send(alice.message(s, m2.pos(), random(65537)).enc()), "TOO_LARGE")
-	expect("refuses another's signature", send(eve.message(s, m2.pos(), []byte("x")).enc()), "SIGNATURE")
-	expect("refuses an altered payload", send(Message{s, m3.after, []byte("threE"), m3.sig}.enc()), "SIGNATURE")
-	expect("refuses a forged message before a good one", send(Message{s, m3.after, m3.payload, random(64)}.enc(), alice.message(s, m3.pos(), nil).enc()), "SIGNATURE")
-	expect("refuses trailing bytes", send(append(m3.enc(), 0)), "MALFORMED")
+	m3 := alice.message(s, position(m2), []byte("three"))
+	expect("refuses 65,537 bytes", send(alice.message(s, position(m2), random(65537)).Encode()), "TOO_LARGE")
+	expect("refuses another's signature", send(eve.message(s, position(m2), []byte("x")).Encode()), "SIGNATURE")
+	expect("refuses an altered payload", send(Message{Stream: s, After: m3.After, Payload: []byte("threE"), Signature: m3.Signature}.Encode()), "SIGNATURE")
+	expect("refuses a forged message before a good one", send(Message{Stream: s, After: m3.After, Payload: m3.Payload, Signature: random(64)}.Encode(), alice.message(s, position(m3), nil).Encode()), "SIGNATURE")
+	expect("refuses trailing bytes", send(append(m3.Encode(), 0)), "MALFORMED")
 	expect("refuses no messages", send(), "MALFORMED")
-	expect("refuses two streams in a call", send(m3.enc(), alice.message(alice.streamTo(bob.addr), Pos{}, nil).enc()), "MALFORMED", "GAP")
-	expect("refuses number 2^64", send(alice.message(s, Pos{anyU, H{}}, nil).enc()), "MALFORMED", "GAP", "SIGNATURE")
-	expect("refuses a start with a hash", send(alice.message(alice.streamTo(bob.addr), Pos{0, H{8: 1}}, nil).enc()), "MALFORMED", "GAP", "CONFLICT")
+	expect("refuses two streams in a call", send(m3.Encode(), alice.message(alice.streamTo(bob.addr), Pos{}, nil).Encode()), "MALFORMED", "GAP")
+	expect("refuses number 2^64", send(alice.message(s, Pos{Number: spec.Unlimited, Hash: H{}}, nil).Encode()), "MALFORMED", "GAP", "SIGNATURE")
+	expect("refuses a start with a hash", send(alice.message(alice.streamTo(bob.addr), Pos{Number: 0, Hash: H{8: 1}}, nil).Encode()), "MALFORMED", "GAP", "CONFLICT")
 	ranked := alice.message(alice.streamTo(bob.addr), Pos{}, nil)
-	ranked.after.h[7] = 1 // The first 8 bytes are the rank. All of our streams have the rank 0.
-	expect("refuses a rank that was not signed", send(ranked.enc()), "SIGNATURE")
+	ranked.After.Hash[7] = 1 // The first 8 bytes are the rank. All of our streams have the rank 0.
+	expect("refuses a rank that was not signed", send(ranked.Encode()), "SIGNATURE")
 	probe("refuses a request over 4 MiB", send(random(5<<20)) != nil, "")
 
 	expect("refuses a pass signed by another", read(a, cat(bob.key[:], eve.pass(a.key, now)[32:])), "SIGNATURE")
@@ -97,33 +99,33 @@ func attack() {
 	expect("refuses a pass from the future", read(a, bob.pass(a.key, now.Add(6*time.Minute))), "SIGNATURE")
 	expect("refuses no pass", read(a, nil), "MALFORMED", "SIGNATURE")
 	got, _ := peek(a, eve.pass(a.key, now))
-	probe("serves only the holder's mail", !slices.ContainsFunc(got, func(m Message) bool { return m.stream.recipient != eve.addr }), "")
-	expect("gives a receipt only to the sender", call(a.api, "Receipt", obj{"stream": s.enc(), "number": "1", "pass": eve.newPass(a.key)}, nil), "SIGNATURE")
-	forged := eve.ack(s, m2.pos())
-	acknowledge := func(k Ack) error { return call(a.api, "Acknowledge", obj{"acks": [][]byte{k.enc()}}, nil) }
+	probe("serves only the holder's mail", !slices.ContainsFunc(got, func(m Message) bool { return m.Stream.Recipient != eve.addr }), "")
+	expect("gives a receipt only to the sender", call(a.api, "Receipt", obj{"stream": s.Encode(), "number": "1", "pass": eve.newPass(a.key)}, nil), "SIGNATURE")
+	forged := eve.ack(s, position(m2))
+	acknowledge := func(k spec.Ack) error { return call(a.api, "Acknowledge", obj{"acks": [][]byte{k.Encode()}}, nil) }
 	expect("refuses a stranger's ack", acknowledge(forged), "SIGNATURE")
-	expect("refuses the sender's ack", acknowledge(alice.ack(s, m2.pos())), "SIGNATURE")
-	forged.key = bob.key
+	expect("refuses the sender's ack", acknowledge(alice.ack(s, position(m2))), "SIGNATURE")
+	forged.Key = bob.key
 	expect("refuses a forged ack", acknowledge(forged), "SIGNATURE")
-	expect("refuses a checkpoint that nobody signed", call(a.api, "Revive", obj{"checkpoint": cat(Ref{gen: 99, id: H{1}}.enc(), network.revision[:], U(3), random(128))}, nil), "SIGNATURE", "MALFORMED", "invalid_argument")
+	expect("refuses a checkpoint that nobody signed", call(a.api, "Revive", obj{"checkpoint": cat(Ref{Generation: 99, ID: H{1}}.Encode(), network.Revision[:], spec.Uint(3), random(128))}, nil), "SIGNATURE", "MALFORMED", "invalid_argument")
 
 	// A number is used again, after its delivery, and then at two members at once.
-	_, d, err := offer(b.api, 5*time.Second, alice.message(s, m1.pos(), []byte("other")).enc())
+	_, d, err := offer(b.api, 5*time.Second, alice.message(s, position(m1), []byte("other")).Encode())
 	expect("refuses a used number", err, "CONFLICT")
 	probe("refuses a used number", d == nil, "it got a receipt")
 	each(l[:12], func(n Node) {
 		got, err := peek(n, bob.newPass(n.key))
-		probe("keeps mail through all of that", err != nil || len(got) == 2 && got[1].pos() == m2.pos(), fmt.Sprint(n.api, " has ", len(got)))
+		probe("keeps mail through all of that", err != nil || len(got) == 2 && position(got[1]) == position(m2), fmt.Sprint(n.api, " has ", len(got)))
 	})
 	var certified atomic.Int64
 	each(make([]int, 60), func(int) {
 		s, seen := eve.streamTo(bob.addr), sync.Map{}
 		each([]int{0, 1, 2}, func(int) {
-			x, y, _ := offer(l[rand.N(len(l))].api, 3*time.Second, eve.message(s, Pos{}, random(8)).enc())
+			x, y, _ := offer(l[rand.N(len(l))].api, 3*time.Second, eve.message(s, Pos{}, random(8)).Encode())
 			for _, p := range []*Pos{x, y} {
 				if p != nil {
-					first, loaded := seen.LoadOrStore(p.n, p.h)
-					if probe("certifies one message for a number", first == p.h, "two were"); !loaded {
+					first, loaded := seen.LoadOrStore(p.Number, p.Hash)
+					if probe("certifies one message for a number", first == p.Hash, "two were"); !loaded {
 						certified.Add(1)
 					}
 				}
@@ -133,10 +135,10 @@ func attack() {
 
 	// Garbage: good requests with bytes changed or cut off.
 	good := map[string]obj{
-		"Send": {"messages": m1.enc(), "known": alice.known(bob.addr)}, "Read": {"pass": bob.pass(a.key, now), "seen": Seen{s: 1}.enc()},
-		"Receipt": {"stream": s.enc(), "pass": alice.pass(a.key, now), "known": alice.known(bob.addr)}, "Acknowledge": {"acks": forged.enc()},
-		"Explain": {"stream": s.enc(), "pass": alice.pass(a.key, now)}, "Revise": {"revisions": random(300)},
-		"Prove": {"address": bob.addr[:], "known": alice.known(bob.addr)}, "History": {"key": network.first.enc()}, "Revive": {"checkpoint": cat(network.first.enc(), network.revision[:], U(3), random(128))},
+		"Send": {"messages": m1.Encode(), "known": alice.known(bob.addr)}, "Read": {"pass": bob.pass(a.key, now), "seen": spec.Seen{s: 1}.Encode()},
+		"Receipt": {"stream": s.Encode(), "pass": alice.pass(a.key, now), "known": alice.known(bob.addr)}, "Acknowledge": {"acks": forged.Encode()},
+		"Explain": {"stream": s.Encode(), "pass": alice.pass(a.key, now)}, "Revise": {"revisions": random(300)},
+		"Prove": {"address": bob.addr[:], "known": alice.known(bob.addr)}, "History": {"key": network.first.Encode()}, "Revive": {"checkpoint": cat(network.first.Encode(), network.Revision[:], spec.Uint(3), random(128))},
 	}
 	for method, fields := range good {
 		for range 200 {
@@ -149,7 +151,7 @@ func attack() {
 				case 1:
 					b[rand.N(len(b))] = byte(rand.N(256))
 				case 2:
-					b = slices.Insert(b, rand.N(len(b)), U(anyU>>rand.N(64))...)
+					b = slices.Insert(b, rand.N(len(b)), spec.Uint(spec.Unlimited>>rand.N(64))...)
 				}
 				if req[name] = b; name == "messages" || name == "acks" || name == "revisions" {
 					req[name] = [][]byte{b}
@@ -188,7 +190,7 @@ func attack() {
 func hog() {
 	sections, _ := survey()
 	s := sections[0]
-	eve := newClient(s.prefix)
+	eve := newClient(s.Prefix)
 	eve.pick()
 	eve.prove(eve.pick().api, eve.addr)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -205,7 +207,7 @@ func hog() {
 				full := sync.OnceFunc(filled.Done)
 				defer full()
 				for ctx.Err() == nil && held.Load() < 130000 {
-					body := envelope(obj{"pass": newClient(s.prefix).newPass(n.key)})
+					body := envelope(obj{"pass": newClient(s.Prefix).newPass(n.key)})
 					r, err := post(ctx, &http.Client{Transport: h2}, n.api, "Read", "application/connect+json", body)
 					var first [1]byte
 					if err == nil {
@@ -224,7 +226,7 @@ func hog() {
 		}
 	}
 	filled.Wait()
-	say("hog: holds %d subscriptions at section %v after %.0f s; a member went from %.0f to %.0f MiB", held.Load(), s.prefix, time.Since(t).Seconds(), before, s.members[3].rss())
+	say("hog: holds %d subscriptions at section %v after %.0f s; a member went from %.0f to %.0f MiB", held.Load(), s.Prefix, time.Since(t).Seconds(), before, s.members[3].rss())
 	for range 4 {
 		sleep(10)
 		answers := map[string]int{}
@@ -239,7 +241,7 @@ func hog() {
 func manyStreams() {
 	sections, _ := survey()
 	s := sections[0]
-	eve := newClient(s.prefix)
+	eve := newClient(s.Prefix)
 	eve.pick()
 	eve.prove(eve.pick().api, eve.addr)
 	var mu sync.Mutex
@@ -254,7 +256,7 @@ func manyStreams() {
 		for time.Now().Before(end) {
 			l := eve.members()
 			var batch [][]byte
-			batch = append(batch, eve.message(eve.streamTo(H(random(32))), Pos{}, nil).enc())
+			batch = append(batch, eve.message(eve.streamTo(H(random(32))), Pos{}, nil).Encode())
 			_, _, err := offer(l[rand.N(len(l))].api, 5*time.Second, batch...)
 			mu.Lock()
 			answers[reason(err)]++
@@ -275,17 +277,17 @@ func fillMailbox() {
 		var batch [][]byte
 		for range 16 {
 			m := eve.message(s, p, random(65536))
-			batch, p, sent = append(batch, m.enc()), m.pos(), sent+65536
+			batch, p, sent = append(batch, m.Encode()), position(m), sent+65536
 		}
 		_, _, err = offer(eve.pick().api, 10*time.Second, batch...)
 	}
 	var answers []string
 	sections, _ := survey()
 	for _, sec := range sections {
-		alice := newClient(sec.prefix)
+		alice := newClient(sec.Prefix)
 		for range 3 {
-			_, _, err := offer(alice.pick().api, 5*time.Second, alice.message(alice.streamTo(victim.addr), Pos{}, nil).enc())
-			answers = append(answers, sec.prefix.String()+":"+reason(err))
+			_, _, err := offer(alice.pick().api, 5*time.Second, alice.message(alice.streamTo(victim.addr), Pos{}, nil).Encode())
+			answers = append(answers, sec.Prefix.String()+":"+reason(err))
 		}
 	}
 	say("mailbox: %v after %d MiB in %.0f s; others then get %s", err, sent>>20, time.Since(t).Seconds(), strings.Join(answers, " "))
@@ -321,7 +323,7 @@ func inventedAcks() {
 	for range 60 {
 		var acks [][]byte
 		for range 1024 {
-			acks = append(acks, eve.ack(newStream(H(random(32)), eve.addr), Pos{1, H(random(32))}).enc())
+			acks = append(acks, eve.ack(newStream(H(random(32)), eve.addr), Pos{Number: 1, Hash: H(random(32))}).Encode())
 		}
 		calls = append(calls, obj{"acks": acks})
 	}
@@ -348,7 +350,7 @@ func passes() {
 	letters := 0
 	go func() {
 		sleep(20)
-		_, _, _ = offer(alice.pick().api, 5*time.Second, alice.message(alice.streamTo(bob.addr), Pos{}, []byte("late")).enc())
+		_, _, _ = offer(alice.pick().api, 5*time.Second, alice.message(alice.streamTo(bob.addr), Pos{}, []byte("late")).Encode())
 	}()
 	_ = streaming(n.api, "Read", obj{"pass": pass}, 25*time.Second, func(r response) time.Duration {
 		if letters += len(r.Runs); letters > 0 {

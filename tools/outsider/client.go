@@ -5,12 +5,10 @@ package main
 // A client written from docs/api.md alone. It records everything that it sends and gets.
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/ed25519"
 	crand "crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -19,55 +17,15 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
-
-// Event is one line of the record.
-type Event struct {
-	Kind    string   `json:"kind"`
-	T       int64    `json:"t"` // microseconds since 1970
-	Name    string   `json:"name,omitempty"`
-	Node    string   `json:"node,omitempty"`
-	Session int64    `json:"session,omitempty"`
-	Drain   int64    `json:"drain,omitempty"`
-	Bytes   []byte   `json:"bytes,omitempty"`
-	Known   []byte   `json:"known,omitempty"`
-	Run     *Run     `json:"run,omitempty"`
-	Bad     bool     `json:"bad,omitempty"`
-	Note    string   `json:"note,omitempty"`
-	Value   float64  `json:"value,omitempty"`
-	Forks   [][]byte `json:"forks,omitempty"`
-}
-type Run struct {
-	Messages    [][]byte `json:"messages"`
-	Later       [][]byte `json:"later,omitempty"`
-	Attestation []byte   `json:"attestation"`
-	Ack         []byte   `json:"ack,omitempty"`
-}
-
-var record struct {
-	sync.Mutex
-	w *bufio.Writer
-}
-
-func openRecord(path string) { record.w = bufio.NewWriterSize(must(os.Create(path)), 1<<20) }
-func closeRecord() {
-	record.Lock()
-	defer record.Unlock()
-	check(record.w.Flush())
-	record.w = bufio.NewWriter(io.Discard)
-}
-func note(e Event) {
-	record.Lock()
-	defer record.Unlock()
-	e.T = time.Now().UnixMicro()
-	_, _ = record.w.Write(append(must(json.Marshal(e)), '\n'))
-}
 
 type obj = map[string]any
 type refusal struct {
@@ -137,7 +95,7 @@ func envelope(in any) []byte {
 type attested struct{ Attestation, Proof []byte }
 type response struct {
 	Certified, Accepted, Delivered *attested
-	Runs                           []*Run
+	Runs                           []*judge.Run
 	CaughtUp                       bool
 	Serving                        []byte
 	Waiting                        *struct{ Full bool }
@@ -207,7 +165,7 @@ func newClient(under Prefix) *Client {
 	for {
 		c := &Client{secret: ed25519.NewKeyFromSeed(random(32)), shunned: map[string]time.Time{}, host: hosts[rand.N(len(hosts))], walks: rand.N(2) == 0}
 		c.key = H(c.secret[32:])
-		if c.addr = addressOf(c.key); under.has(c.addr) {
+		if c.addr = spec.AddressOf(c.key); under.Contains(c.addr) {
 			c.v = newVerifier(c.addr)
 			return c
 		}
@@ -232,7 +190,7 @@ func (c *Client) newPass(node H) []byte {
 func (c *Client) members() []Node { defer c.lock()(); return c.census.members }
 func (c *Client) known(a H) []byte {
 	defer c.lock()()
-	return c.v.known(c.v.head(a).prefix.cut(2)).enc()
+	return c.v.known(c.v.head(a).Prefix.Cut(2)).Encode()
 }
 
 // pick gives a member that has not failed lately and is not among those called, if there is one. A client keeps to one until that fails.
@@ -257,18 +215,18 @@ func (c *Client) pick(called ...string) Node {
 	return l[0]
 }
 func (c *Client) failed(api string) { defer c.lock()(); c.shunned[api] = time.Now() }
-func (c *Client) take(api string, known, proof []byte) (p Proof) {
+func (c *Client) take(api string, known, proof []byte) (p spec.Proof) {
 	if len(proof) == 0 {
 		return
 	}
-	p, err := decode(proof, (*dec).proof)
+	p, err := decode(proof, (*dec).Proof)
 	verdict := "invalid"
 	if err == nil {
 		unlock := c.lock()
 		verdict = c.v.take(p)
 		unlock()
 	}
-	note(Event{Kind: "proof", Node: api, Bytes: proof, Known: known, Note: verdict})
+	note(Event{What: judge.Proof, Actor: api, Bytes: proof, Known: known, Detail: verdict})
 	return
 }
 
@@ -279,26 +237,26 @@ func (c *Client) prove(api string, a H) bool {
 		var r struct{ Key, Proof, Census []byte }
 		unlock := c.lock()
 		home := c.v.head(c.addr)
-		foreign, counts, expired := !home.prefix.has(a), c.v.counts(home), !liveAt(home, c.v.now)
+		foreign, counts, expired := !home.Prefix.Contains(a), c.v.counts(home), !home.Live(c.v.now)
 		unlock()
-		req := obj{"address": a[:], "known": known, "revision": network.revision[:], "checkpoint": checkpoint || !counts,
+		req := obj{"address": a[:], "known": known, "revision": network.Revision[:], "checkpoint": checkpoint || !counts,
 			"table": !c.walks && foreign && counts && !checkpoint, "start": !c.walks && !foreign && expired}
 		if callFrom(c.host, 3*time.Second, api, "Prove", req, &r) != nil {
 			c.failed(api)
 			return false
 		}
 		p := c.take(api, known, r.Proof)
-		ref, _ := decode(r.Key, (*dec).ref)
+		ref, _ := decode(r.Key, (*dec).Ref)
 		unlock = c.lock()
 		verdict := c.v.lookup(ref)
-		if home := c.v.head(c.addr); digest("census", r.Census) == home.census {
-			c.census, c.censusOf = must(decode(r.Census, (*dec).census)), home.id
+		if home := c.v.head(c.addr); digest("census", r.Census) == home.Census {
+			c.census, c.censusOf = must(decode(r.Census, readCensus)), home.ID
 		}
-		scope := c.v.head(a).prefix.cut(2)
-		if p.widen != nil {
-			scope = *p.widen
+		scope := c.v.head(a).Prefix.Cut(2)
+		if p.Widen != nil {
+			scope = *p.Widen
 		}
-		next := c.v.known(scope).enc()
+		next := c.v.known(scope).Encode()
 		unlock()
 		if verdict != "missing" {
 			return verdict == "accepted"
@@ -330,14 +288,14 @@ func (c *Client) refresh() {
 }
 
 // verify checks an attestation, and fetches what is missing.
-func (c *Client) verify(api string, a Attestation, reader bool) bool {
-	owner := a.stream.recipient
-	if !a.inbox {
-		owner = addressOf(a.stream.sender)
+func (c *Client) verify(api string, a spec.Attestation, reader bool) bool {
+	owner := a.Stream.Recipient
+	if !a.Inbox {
+		owner = spec.AddressOf(a.Stream.Sender)
 	}
 	for try := 0; ; try++ {
 		unlock := c.lock()
-		verdict, moved := c.v.attested(a, reader), c.v.head(c.addr).id != c.censusOf
+		verdict, moved := c.v.attested(a, reader), c.v.head(c.addr).ID != c.censusOf
 		unlock()
 		if verdict != "missing" || try == 2 {
 			if moved {
@@ -380,8 +338,8 @@ func (s *Sender) submit(payload []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m := s.c.message(s.stream, s.last, payload)
-	s.sent, s.at, s.last = append(s.sent, m), append(s.at, time.Now()), m.pos()
-	note(Event{Kind: "send", Bytes: m.enc(), Name: map[bool]string{true: "abandoned"}[s.abandons]})
+	s.sent, s.at, s.last = append(s.sent, m), append(s.at, time.Now()), position(m)
+	notePosted(m, map[bool]string{false: judge.UntilReceipt, true: judge.UntilAcceptance}[s.abandons])
 	if !s.running {
 		s.running = true
 		go s.work()
@@ -405,30 +363,30 @@ func pending(t time.Time) (n int) {
 }
 func (s *Sender) got(api string, known []byte, r *attested, inbox bool) bool {
 	s.c.take(api, known, r.Proof)
-	a, err := decode(r.Attestation, (*dec).attestation)
+	a, err := decode(r.Attestation, (*dec).Attestation)
 	s.mu.Lock()
-	mine := err == nil && a.inbox == inbox && (inbox || a.kept) && a.stream == s.stream && a.pos.n-1 < uint64(len(s.sent)) && s.sent[a.pos.n-1].pos() == a.pos
+	mine := err == nil && a.Inbox == inbox && (inbox || a.Kept) && a.Stream == s.stream && a.Position.Number-1 < uint64(len(s.sent)) && position(s.sent[a.Position.Number-1]) == a.Position
 	s.mu.Unlock()
 	if !mine || !s.c.verify(api, a, false) {
-		note(Event{Kind: "unverified", Node: api, Bytes: r.Attestation, Bad: !mine})
+		note(outcome("a node attests only what was sent", mine, fmt.Sprintf("%s gave %x", api, r.Attestation)))
 		return false
 	}
-	note(Event{Kind: map[bool]string{false: "accepted", true: "receipt"}[inbox], Node: api, Bytes: r.Attestation})
+	note(Event{What: judge.Attested, Actor: api, Bytes: r.Attestation})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.accepted = max(s.accepted, int(a.pos.n)); inbox {
-		s.delivered = max(s.delivered, int(a.pos.n))
+	if s.accepted = max(s.accepted, int(a.Position.Number)); inbox {
+		s.delivered = max(s.delivered, int(a.Position.Number))
 	}
 	return true
 }
 
 // observed lets a reader's sight of a message end the wait of an abandoned stream.
-func observed(a Attestation) {
-	if v, ok := abandoned.Load(a.stream); ok {
+func observed(a spec.Attestation) {
+	if v, ok := abandoned.Load(a.Stream); ok {
 		s := v.(*Sender)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.delivered = max(s.delivered, int(a.pos.n))
+		s.delivered = max(s.delivered, int(a.Position.Number))
 	}
 }
 
@@ -440,10 +398,10 @@ func (s *Sender) work() {
 		var batch [][]byte
 		size := 0
 		for _, m := range s.sent[s.delivered:] {
-			if size += len(m.payload) + 200; size > 1<<20 || len(batch) == 512 {
+			if size += len(m.Payload) + 200; size > 1<<20 || len(batch) == 512 {
 				break
 			}
-			batch = append(batch, m.enc())
+			batch = append(batch, m.Encode())
 		}
 		upTo, leave := s.delivered+len(batch), s.abandons && s.accepted == len(s.sent)
 		s.running = len(batch) > 0
@@ -454,9 +412,9 @@ func (s *Sender) work() {
 		if leave { // Receipt "sets off no work".
 			time.Sleep(500 * time.Millisecond)
 			var r response
-			n, known := s.c.pick(""), s.c.known(s.stream.recipient)
-			err := callFrom(s.c.host, 1500*time.Millisecond, n.api, "Receipt", obj{"stream": s.stream.enc(), "number": fmt.Sprint(upTo), "known": known, "pass": s.c.newPass(n.key)}, &r)
-			if note(Event{Kind: "asked", Node: n.api, Note: reason(err)}); r.Delivered != nil {
+			n, known := s.c.pick(""), s.c.known(s.stream.Recipient)
+			err := callFrom(s.c.host, 1500*time.Millisecond, n.api, "Receipt", obj{"stream": s.stream.Encode(), "number": fmt.Sprint(upTo), "known": known, "pass": s.c.newPass(n.key)}, &r)
+			if note(Event{What: judge.Note, Actor: n.api, Detail: "Receipt: " + reason(err)}); r.Delivered != nil {
 				s.got(n.api, known, r.Delivered, true)
 			} else if reason(err) != "PENDING" {
 				s.c.refresh()
@@ -472,9 +430,9 @@ func once(c *Client, to H) (accepted bool) {
 	s := &Sender{c: c, stream: c.streamTo(to), abandons: true}
 	m, n := c.message(s.stream, Pos{}, random(50)), c.pick("")
 	s.sent, s.at = []Message{m}, []time.Time{time.Now()}
-	note(Event{Kind: "send", Bytes: m.enc(), Name: "once"})
+	notePosted(m, judge.OnlyOnce)
 	abandoned.Store(s.stream, s)
-	_ = streamFrom(context.Background(), hosts[rand.N(len(hosts))], n.api, "Send", obj{"messages": [][]byte{m.enc()}}, 2*time.Second, func(r response) time.Duration {
+	_ = streamFrom(context.Background(), hosts[rand.N(len(hosts))], n.api, "Send", obj{"messages": [][]byte{m.Encode()}}, 2*time.Second, func(r response) time.Duration {
 		if accepted = r.Accepted != nil && s.got(n.api, nil, r.Accepted, false) || r.Delivered != nil && s.got(n.api, nil, r.Delivered, true); accepted {
 			senders.Store(s, nil)
 			return 0
@@ -500,7 +458,7 @@ func (s *Sender) offer(batch [][]byte) {
 	var hangUps []context.CancelFunc
 	open, patience, pause := 0, time.Second, 100*time.Millisecond
 	launch := func() {
-		n, known := s.c.pick(called...), s.c.known(s.stream.recipient)
+		n, known := s.c.pick(called...), s.c.known(s.stream.Recipient)
 		ctx, hangUp := context.WithCancel(ctx)
 		if open, called, hangUps = open+1, append(called, n.api), append(hangUps, hangUp); len(called) > 11 {
 			hangUps[0]()
@@ -521,7 +479,7 @@ func (s *Sender) offer(batch [][]byte) {
 				return time.Hour
 			})
 			if ctx.Err() == nil && err != nil {
-				note(Event{Kind: "retry", Node: n.api, Note: reason(err), Bytes: s.stream.enc()})
+				note(Event{What: judge.Refused, Actor: n.api, Detail: reason(err), Bytes: s.stream.Encode()})
 				s.c.failed(n.api)
 				go s.c.refresh()
 			}
@@ -568,8 +526,8 @@ var sessions atomic.Int64
 // reading says how to make one Read call.
 type reading struct {
 	kind    string         // live, audit, final or salvage
-	drain   int64          // the drain that it is part of
-	seen    Seen           // for an audit
+	drain   int            // the drain that it is part of
+	seen    spec.Seen      // for an audit
 	cursors map[Stream]Pos // of the application, for a live one
 	until   time.Time      // for how long to stay for more mail
 	acks    bool
@@ -578,48 +536,49 @@ type reading struct {
 // readOnce records one Read call.
 func (c *Client) readOnce(n Node, how reading) (caughtUp bool, err error) {
 	if how.cursors != nil {
-		how.seen = Seen{}
+		how.seen = spec.Seen{}
 		for s, p := range how.cursors {
-			how.seen[s] = p.n
+			how.seen[s] = p.Number
 		}
 	}
-	id, wait, node := sessions.Add(1), 2*time.Second, n.key
-	if how.kind == "final" || how.kind == "salvage" {
+	id, wait, node := int(sessions.Add(1)), 2*time.Second, n.key
+	if how.kind == judge.Final || how.kind == judge.Salvage {
 		wait = 15 * time.Second
 	}
-	if how.kind == "salvage" {
+	if how.kind == judge.Salvage {
 		node = salvageKey(n.api)
 	}
 	unprovable := map[Ref]bool{}
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	err = streamFrom(ctx, c.host, n.api, "Read", obj{"pass": c.newPass(node), "seen": how.seen.enc(), "salvage": how.kind == "salvage"}, wait, func(r response) time.Duration {
+	err = streamFrom(ctx, c.host, n.api, "Read", obj{"pass": c.newPass(node), "seen": how.seen.Encode(), "salvage": how.kind == judge.Salvage}, wait, func(r response) time.Duration {
 		for _, run := range r.Runs {
-			a, err := decode(run.Attestation, (*dec).attestation)
-			ok := how.kind == "audit" || how.kind == "salvage" || err == nil && !unprovable[a.key] && c.verify(n.api, a, true) // The checker verifies an audit.
-			unprovable[a.key] = !ok && how.kind == "final"
-			note(Event{Kind: "run", Name: how.kind, Node: n.api, Session: id, Drain: how.drain, Bytes: c.addr[:], Run: run, Bad: !ok})
+			a, err := decode(run.Attestation, (*dec).Attestation)
+			ok := how.kind == judge.Audit || how.kind == judge.Salvage || err == nil && !unprovable[a.Key] && c.verify(n.api, a, true) // The checker verifies an audit.
+			unprovable[a.Key] = !ok && how.kind == judge.Final
+			note(Event{What: judge.Served, Detail: how.kind, Actor: n.api,
+				Call: id, Drain: how.drain, Bytes: c.addr[:], Run: run, Unproved: !ok})
 			if !ok || how.cursors == nil {
 				continue
 			}
 			cursors := how.cursors
-			before := cursors[a.stream]
+			before := cursors[a.Stream]
 			for _, b := range run.Messages {
-				if m, err := decode(b, (*dec).message); err == nil && m.after == cursors[m.stream] && zip215(m.stream.sender[:], m.pos().h, m.sig) {
-					cursors[m.stream] = m.pos()
-					h := sha256.Sum256(m.payload)
-					note(Event{Kind: "letter", Bytes: cat(m.stream.enc(), m.pos().enc(), h[:])})
+				if m, err := decode(b, (*dec).Message); err == nil && m.After == cursors[m.Stream] && network.Authentic(m.Digested()) {
+					cursors[m.Stream] = position(m)
+					note(Event{What: judge.Read, Actor: mailbox(c.addr), Bytes: m.Digested().Encode()})
 				}
 			}
-			if observed(a); how.acks && cursors[a.stream] != before {
-				ack := c.ack(a.stream, cursors[a.stream]).enc()
-				note(Event{Kind: "ack", Bytes: ack})
+			if observed(a); how.acks && cursors[a.Stream] != before {
+				ack := c.ack(a.Stream, cursors[a.Stream]).Encode()
+				note(Event{What: judge.Acked, Bytes: ack})
 				go func() { _ = callFrom(c.host, 3*time.Second, n.api, "Acknowledge", obj{"acks": [][]byte{ack}}, nil) }()
 			}
 		}
 		if r.CaughtUp {
 			caughtUp = true
-			note(Event{Kind: "caughtUp", Name: how.kind, Node: n.api, Session: id, Drain: how.drain, Bytes: n.key[:], Known: r.Serving})
+			note(Event{What: judge.CaughtUp, Actor: n.api, Call: id, Drain: how.drain,
+				Bytes: n.key[:], Known: r.Serving})
 		}
 		if caughtUp {
 			return time.Until(how.until)
@@ -637,7 +596,7 @@ func (c *Client) read(acks bool, quit *atomic.Bool) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		if ok, err := c.readOnce(c.pick(""), reading{kind: "live", cursors: cursors, until: time.Now().Add(4 * time.Second), acks: acks}); !ok || reason(err) != "no answer" && err != nil {
+		if ok, err := c.readOnce(c.pick(""), reading{kind: judge.Live, cursors: cursors, until: time.Now().Add(4 * time.Second), acks: acks}); !ok || reason(err) != "no answer" && err != nil {
 			c.refresh()
 			time.Sleep(200 * time.Millisecond)
 		}
@@ -645,29 +604,29 @@ func (c *Client) read(acks bool, quit *atomic.Bool) {
 }
 
 // drain reads the mailbox at every node at once. Those of other sections refuse. The checker works out whether it was complete.
-func (c *Client) drain(kind string, seen Seen) {
-	id := sessions.Add(1)
-	note(Event{Kind: "drain", Name: kind, Drain: id, Bytes: c.addr[:], Known: seen.enc()})
+func (c *Client) drain(kind string, seen spec.Seen) {
+	id := int(sessions.Add(1))
+	note(Event{What: judge.Draining, Detail: kind, Drain: id, Bytes: c.addr[:], Known: seen.Encode()})
 	each(running(), func(p *proc) {
 		_, err := c.readOnce(Node{key: p.key, api: p.api}, reading{kind: kind, drain: id, seen: seen})
-		if kind == "final" {
-			note(Event{Kind: "finally", Node: p.api, Note: reason(err)})
+		if kind == judge.Final {
+			note(Event{What: judge.Note, Actor: p.api, Detail: "the last Read: " + reason(err)})
 		}
 	})
 }
 
 // audit drains a mailbox of the last few messages with a receipt in each of its streams, and of all after them.
 func (c *Client) audit() {
-	seen := Seen{}
+	seen := spec.Seen{}
 	senders.Range(func(k, _ any) bool {
-		if s := k.(*Sender); s.stream.recipient == c.addr {
+		if s := k.(*Sender); s.stream.Recipient == c.addr {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			seen[s.stream] = uint64(max(0, s.delivered-2))
 		}
 		return true
 	})
-	c.drain("audit", seen)
+	c.drain(judge.Audit, seen)
 }
 
 // explain asks every node where it has the oldest messages that lack a receipt.
@@ -692,7 +651,7 @@ func explain(most int) {
 		s.mu.Unlock()
 		each(living(), func(p *proc) {
 			var r struct{ Step string }
-			if err := call(p.api, "Explain", obj{"stream": s.stream.enc(), "number": fmt.Sprint(number), "pass": s.c.newPass(p.key)}, &r); err != nil {
+			if err := call(p.api, "Explain", obj{"stream": s.stream.Encode(), "number": fmt.Sprint(number), "pass": s.c.newPass(p.key)}, &r); err != nil {
 				r.Step = reason(err)
 			}
 			mu.Lock()
@@ -700,6 +659,6 @@ func explain(most int) {
 			steps[r.Step]++
 		})
 		say("message %d of stream %x from %08b to %08b, sent at %.1fs (accepted up to %d, abandoned: %v) is %v",
-			number, s.stream.nonce, s.c.addr[0], s.stream.recipient[0], oldest[s].Sub(began).Seconds(), accepted, s.abandons, steps)
+			number, s.stream.Nonce, s.c.addr[0], s.stream.Recipient[0], oldest[s].Sub(began).Seconds(), accepted, s.abandons, steps)
 	}
 }

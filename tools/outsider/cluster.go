@@ -22,6 +22,9 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
 
 type proc struct {
@@ -97,7 +100,7 @@ func build(n int) {
 	}
 	file := found()
 	loadNetwork(file)
-	note(Event{Kind: "network", Bytes: file})
+	noteNetwork()
 }
 func (p *proc) start() {
 	log := must(os.OpenFile(filepath.Join(work, "logs", fmt.Sprint(p.i)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
@@ -143,8 +146,10 @@ func (p *proc) kill() {
 		<-l.exited
 	}
 }
-func (p *proc) leave()           { p.note("leave"); p.leaving.Store(true); p.signal(syscall.SIGUSR1) }
-func (p *proc) note(what string) { note(Event{Kind: "node", Name: what, Node: p.api, Bytes: p.key[:]}) }
+func (p *proc) leave() { p.note("leave"); p.leaving.Store(true); p.signal(syscall.SIGUSR1) }
+func (p *proc) note(what string) {
+	note(Event{What: judge.Fault, Detail: what, Actor: p.api, Bytes: p.key[:]})
+}
 
 // restart starts a node again, and reminds one that was leaving.
 func (p *proc) restart() {
@@ -260,7 +265,7 @@ func meter() {
 			}
 		}
 		if before[1] > 0 {
-			note(Event{Kind: "cpu", Value: 1 - (now[0]-before[0])/(now[1]-before[1])})
+			note(Event{What: judge.CPU, Count: int(100 - 100*(now[0]-before[0])/(now[1]-before[1]))})
 		}
 		before = now
 	}
@@ -275,7 +280,7 @@ type section struct {
 // chronicle holds every link that any node has shown, and is how the harness knows the sections.
 var chronicle struct {
 	sync.Mutex
-	graph
+	spec.Graph
 	reported map[H]bool
 	held     map[H]*Key // by some node, at some time
 	censuses map[H]Census
@@ -284,33 +289,34 @@ var chronicle struct {
 // learn records the steps that led to a key, by asking the node that holds it.
 func learn(p *proc, k *Key) {
 	var steps [][]byte
-	knows := func(id H) bool { chronicle.Lock(); defer chronicle.Unlock(); return chronicle.keys[id] != nil }
+	knows := func(id H) bool { chronicle.Lock(); defer chronicle.Unlock(); return chronicle.Keys[id] != nil }
 	for queue, asked := []Ref{k.Ref}, map[H]bool{}; len(queue) > 0 && len(asked) < 40; queue = queue[1:] {
 		var r struct{ Steps [][]byte }
-		if id := queue[0].id; knows(id) || asked[id] {
+		if id := queue[0].ID; knows(id) || asked[id] {
 			continue
 		}
-		asked[queue[0].id] = true
-		_ = call(p.api, "History", obj{"key": queue[0].enc()}, &r)
+		asked[queue[0].ID] = true
+		_ = call(p.api, "History", obj{"key": queue[0].Encode()}, &r)
 		steps = append(steps, r.Steps...)
 		for _, b := range r.Steps {
-			queue = append(queue, (&dec{b}).key().Ref)
+			parent, _ := decode(b, (*dec).Key) // The link is left over.
+			queue = append(queue, parent.Ref)
 		}
 		chronicle.Lock()
-		for _, b := range chronicle.addSteps(steps) {
-			note(Event{Kind: "step", Node: p.api, Bytes: b})
+		for _, b := range addSteps(chronicle.Graph, steps) {
+			note(Event{What: judge.Link, Actor: p.api, Bytes: b})
 		}
 		chronicle.Unlock()
 	}
 }
 
 // addSteps takes steps in any order, and returns those that were new.
-func (g *graph) addSteps(steps [][]byte) (taken [][]byte) {
+func addSteps(g spec.Graph, steps [][]byte) (taken [][]byte) {
 	for more := true; more; {
 		more = false
 		for _, b := range slices.Backward(steps) {
-			if l, err := decode(b, (*dec).step); err == nil && g.keys[l.parent] != nil && g.steps[l.digest()] == nil {
-				if _, _, ok := g.add(anyU, []Link{l}); ok {
+			if l, err := decode(b, (*dec).Step); err == nil && g.Keys[l.Parent] != nil && g.Steps[network.Statement(l)] == nil {
+				if _, ok := g.Add(spec.Unlimited, l); ok {
 					taken, more = append(taken, b), true
 				}
 			}
@@ -321,11 +327,11 @@ func (g *graph) addSteps(steps [][]byte) (taken [][]byte) {
 
 // heard gives the key in a node's status, if there is one, and keeps its census.
 func (s status) heard() *Key {
-	k, err := decode(s.Key, (*dec).key)
-	if census, _ := decode(s.Census, (*dec).census); err == nil && len(census.members) > 0 {
+	k, err := decode(s.Key, (*dec).Key)
+	if census, _ := decode(s.Census, readCensus); err == nil && len(census.members) > 0 {
 		chronicle.Lock()
 		defer chronicle.Unlock()
-		chronicle.held[k.id], chronicle.censuses[k.id] = k, census
+		chronicle.held[k.ID], chronicle.censuses[k.ID] = k, census
 	}
 	return k
 }
@@ -341,10 +347,13 @@ func survey() (sections []section, stages map[string]int) {
 		k := s.heard()
 		if k != nil {
 			chronicle.Lock()
-			id := digest("", p.key[:], k.id[:], U(uint64(len(s.Forks))))
+			id := digest("", p.key[:], k.ID[:], spec.Uint(uint64(len(s.Forks))))
 			if !chronicle.reported[id] {
 				chronicle.reported[id] = true
-				note(Event{Kind: "status", Node: p.api, Bytes: k.enc(), Forks: s.Forks})
+				note(Event{What: judge.Holds, Actor: p.api, Bytes: k.Ref.Encode()})
+				for _, fork := range s.Forks {
+					note(Event{What: judge.Fork, Actor: p.api, Bytes: fork})
+				}
 			}
 			chronicle.Unlock()
 			learn(p, k)
@@ -353,7 +362,7 @@ func survey() (sections []section, stages map[string]int) {
 		defer mu.Unlock()
 		stages[s.Stage]++
 		if stage[p] = s.Stage; k != nil {
-			home[p] = k.prefix
+			home[p] = k.Prefix
 		}
 		if len(s.Leader) == 32 {
 			follows[H(s.Leader)]++
@@ -364,15 +373,15 @@ func survey() (sections []section, stages map[string]int) {
 	censuses := chronicle.censuses
 	for _, k := range headsOf(chronicle.held, Prefix{}) {
 		s := section{Key: k}
-		for _, n := range censuses[k.id].members {
+		for _, n := range censuses[k.ID].members {
 			p := byAPI(n.api)
-			if s.members = append(s.members, p); (stage[p] == "member" || stage[p] == "sealed") && home[p].overlaps(k.prefix) && !p.leaving.Load() {
+			if s.members = append(s.members, p); (stage[p] == "member" || stage[p] == "sealed") && home[p].Overlaps(k.Prefix) && !p.leaving.Load() {
 				if s.healthy = append(s.healthy, p); s.leader == nil || follows[p.key] > follows[s.leader.key] {
 					s.leader = p
 				}
 			}
 		}
-		for _, n := range censuses[k.id].reserves {
+		for _, n := range censuses[k.ID].reserves {
 			s.reserves = append(s.reserves, byAPI(n.api))
 		}
 		sections = append(sections, s)
@@ -384,7 +393,7 @@ func describe() string {
 	sections, stages := survey()
 	out := ""
 	for _, s := range sections {
-		out += fmt.Sprintf("%v/%d:%d of %d+%d  ", s.prefix, s.gen, len(s.healthy), len(s.members), len(s.reserves))
+		out += fmt.Sprintf("%v/%d:%d of %d+%d  ", s.Prefix, s.Generation, len(s.healthy), len(s.members), len(s.reserves))
 	}
 	return out + fmt.Sprint(stages)
 }
@@ -420,7 +429,7 @@ func others(l []*proc) []*proc { return without(procs, l...) }
 // spare picks from each section as many members as it can lose and keep a quorum, its leader among them.
 func spare() (out []*proc) {
 	for _, s := range sectionsNow() {
-		if n := len(s.healthy) - quorum(len(s.members)); n > 0 {
+		if n := len(s.healthy) - spec.Quorum(len(s.members)); n > 0 {
 			out = append(append(out, s.leader), shuffled(without(s.healthy, s.leader))[:n-1]...)
 		}
 	}

@@ -1,6 +1,7 @@
 //go:build linux
 
-// Outsider is a black-box client, fault injector and checker for Lanternet. It imports none of the project's packages. Start it with run.sh.
+// Outsider is a black-box client and fault injector for Lanternet. It imports nothing of the product.
+// Start it with run.sh.
 package main
 
 import (
@@ -13,6 +14,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
 
 var (
@@ -47,29 +51,22 @@ func main() {
 	case "ready":
 		ok = askReady()
 	case "check":
-		ok = report(judge(readRecord(flag.Arg(1))))
+		ok = checkRecord(flag.Arg(1))
 	case "story":
-		ok = story(readRecord(flag.Arg(1)))
-	case "plant":
-		ok = plant(readRecord(flag.Arg(1)), true)
+		ok = story(must(judge.Load(flag.Arg(1))))
 	case "run":
 		lanternet, work = flag.Arg(1), flag.Arg(2)
 		path := filepath.Join(work, "record.jsonl")
 		openRecord(path)
 		run()
 		closeRecord()
-		events := readRecord(path)
-		r := judge(events)
-		if len(r.broken) == 0 && !plant(events, false) {
-			r.fail("checker", "a planted fault went unnoticed")
-		}
-		ok = report(r)
+		ok = checkRecord(path)
 	case "visit":
 		ok = visit(flag.Arg(1), flag.Arg(2), flag.Arg(3))
 	case "annotate":
 		ok = annotate(flag.Arg(1), flag.Arg(2), flag.Arg(3))
 	default:
-		fmt.Println("usage: outsider [flags] run BINARY DIR | check RECORD | story RECORD | plant RECORD | vectors attacks.json")
+		fmt.Println("usage: outsider [flags] run BINARY DIR | check RECORD | story RECORD | vectors attacks.json")
 		fmt.Println("       outsider [flags] visit NETWORK CONTACTS RECORD | annotate RECORD FAULTS NEW-RECORD")
 	}
 	if !ok {
@@ -125,7 +122,11 @@ func load(quit *atomic.Bool) {
 }
 
 // outage marks a fault under which no progress is promised. The 30 s start when it ends.
-func outage(f func()) { note(Event{Kind: "outage"}); f(); note(Event{Kind: "heal"}) }
+func outage(f func()) {
+	since := time.Now()
+	f()
+	note(Event{What: judge.Outage, Since: since})
+}
 func settle() {
 	t := time.Now()
 	until(*patience, func() bool { return pending(t) == 0 })
@@ -133,8 +134,8 @@ func settle() {
 
 // startChronicle prepares the surveys of the loaded network, and starts the CPU meter.
 func startChronicle() {
-	chronicle.graph, chronicle.reported, chronicle.censuses = newGraph(), map[H]bool{}, map[H]Census{}
-	chronicle.held = map[H]*Key{network.first.id: network.first}
+	chronicle.Graph, chronicle.reported, chronicle.censuses = spec.NewGraph(network.first), map[H]bool{}, map[H]Census{}
+	chronicle.held = map[H]*Key{network.first.ID: network.first}
 	go meter()
 }
 
@@ -145,10 +146,9 @@ func startClients(quit, quitReading *atomic.Bool) {
 		go readers[i].read(i%2 == 1, quitReading)
 	}
 	for i := range uint64(4) {
-		canaries = append(canaries, newClient(Prefix{2, i << 62}))
+		canaries = append(canaries, newClient(Prefix{Len: 2, Bits: i << 62}))
 	}
 	loading.Store(true)
-	note(Event{Kind: "keeper", Bytes: canaries[0].addr[:]})
 	go load(quit)
 	go func() {
 		for i := 0; !quitReading.Load(); i++ {
@@ -175,11 +175,15 @@ func run() {
 	}
 	var quit, quitReading atomic.Bool
 	startClients(&quit, &quitReading)
-	note(Event{Kind: "phase", Name: "start"})
+	note(Event{What: judge.Phase, Detail: "start"})
 	sleep(3)
 	stuck := false
 	for _, name := range strings.Split(*phases, ",") {
-		note(Event{Kind: "phase", Name: name})
+		e := Event{What: judge.Phase, Detail: name}
+		if strings.HasPrefix(name, "halves") { // This shows that cuts really cut.
+			e.Wait = 4 * time.Second
+		}
+		note(e)
 		args := append(strings.Split(name, ":"), "", "", "", "")
 		phase[args[0]](args[1:])
 		t := time.Now()
@@ -194,7 +198,7 @@ func run() {
 	for ; why != "" && !stuck && time.Since(t).Seconds() < *patience; why = unready() {
 		sleep(1)
 	}
-	note(Event{Kind: "probe", Name: "every node comes back", Bad: why != "", Note: fmt.Sprintf("%.0f s after the last phase, %s", time.Since(t).Seconds(), why)})
+	note(outcome(comesBack, why == "", fmt.Sprintf("%.0f s after the last phase, %s", time.Since(t).Seconds(), why)))
 	quit.Store(true)
 	sleep(0.5)
 	if !stuck {
@@ -204,7 +208,7 @@ func run() {
 	stopping.Store(true)
 	sleep(1)
 	quitReading.Store(true)
-	note(Event{Kind: "phase", Name: "ending"})
+	note(Event{What: judge.Phase, Detail: "ending"})
 	finish()
 	each(running(), (*proc).kill)
 	for _, p := range procs {
@@ -213,7 +217,8 @@ func run() {
 			probe("a node does not panic", false, fmt.Sprintf("node %d:%.1500s", p.i, rest))
 		}
 	}
-	note(Event{Kind: "end", Name: map[bool]string{true: "salvage"}[midHandover() || *later > 0 || *renewal < time.Minute || *lifetime < 6*time.Minute]})
+	sealedOrExpired := midHandover() || *later > 0 || *renewal < time.Minute || *lifetime < 6*time.Minute
+	note(Event{What: judge.Ended, Unproved: sealedOrExpired})
 }
 
 func midHandover() bool {
@@ -224,15 +229,15 @@ func midHandover() bool {
 func proveSections(everyone []*Client) {
 	sections := sectionsNow()
 	each(sections, func(s section) { // A new client can still walk the whole chain of every section.
-		c := newClient(s.prefix)
+		c := newClient(s.Prefix)
 		c.walks = true
 		ok := until(10, func() bool { return len(s.healthy) > 0 && c.prove(s.healthy[rng.IntN(len(s.healthy))].api, c.addr) })
-		note(Event{Kind: "probe", Name: "a new client can walk the chain", Bad: !ok, Note: fmt.Sprint("of section ", s.prefix)})
+		note(outcome("a new client can walk the chain", ok, fmt.Sprint("of section ", s.Prefix)))
 	})
 	each(everyone, func(c *Client) {
 		for _, s := range sections {
 			until(3, func() bool {
-				return !s.prefix.has(c.addr) || len(s.healthy) == 0 || c.prove(s.healthy[rng.IntN(len(s.healthy))].api, c.addr)
+				return !s.Prefix.Contains(c.addr) || len(s.healthy) == 0 || c.prove(s.healthy[rng.IntN(len(s.healthy))].api, c.addr)
 			})
 		}
 	})
@@ -250,7 +255,7 @@ func finish() {
 		l := slices.DeleteFunc(append(shuffled(s.healthy), without(s.members, s.healthy...)...), func(p *proc) bool { return !p.alive() })
 		rest, gone := l[:min(len(l), len(s.members)/2+1)], slices.Concat(l[min(len(l), len(s.members)/2+1):], s.reserves)
 		for _, other := range sections { // One that has lost its disk may be listed here, and serve elsewhere.
-			if other.id != s.id {
+			if other.ID != s.ID {
 				gone = without(gone, other.healthy...)
 			}
 		}
@@ -264,7 +269,7 @@ func finish() {
 		}
 	})
 	time.Sleep(*later)
-	each(everyone, func(c *Client) { c.drain("final", nil) })
-	each(everyone, func(c *Client) { c.drain("salvage", nil) })
+	each(everyone, func(c *Client) { c.drain(judge.Final, nil) })
+	each(everyone, func(c *Client) { c.drain(judge.Salvage, nil) })
 	say("read every mailbox at every survivor;  %s", describe())
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: one.sh PATH-TO-LANTERNET [flags of the checker, such as -nodes 60 -phases grow,storm]
+# Usage: one.sh PATH-TO-LANTERNET [flags, such as -nodes 60 -phases grow,storm]
 # Makes one run on one network, and exits 0 iff all rules held. The last line is the verdict and the figures.
 # Needs root, Go, iproute2 and util-linux. KEEP=DIR saves the record and the nodes' logs.
 set -euo pipefail

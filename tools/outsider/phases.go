@@ -13,6 +13,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
 
 func number(arg string, otherwise float64) float64 {
@@ -79,9 +82,9 @@ func splits(k *Key) bool {
 	chronicle.Lock()
 	defer chronicle.Unlock()
 	var sides [2]int
-	for _, n := range slices.Concat(chronicle.censuses[k.id].members, chronicle.censuses[k.id].reserves) {
+	for _, n := range slices.Concat(chronicle.censuses[k.ID].members, chronicle.censuses[k.ID].reserves) {
 		if byAPI(n.api).alive() {
-			sides[point(n.addr).bits>>(63-k.prefix.n)&1]++
+			sides[spec.Point(n.addr).Bits>>(63-k.Prefix.Len)&1]++
 		}
 	}
 	return min(sides[0], sides[1]) >= network.splitSeats
@@ -101,7 +104,7 @@ func catch(kind string) bool {
 		p := without(living(), others(l)...)[0]
 		for !caught.Load() && time.Now().Before(end) {
 			k := sealing(p, after(0.02))
-			if k != nil && (kind == "sealed" || kind == "split" && splits(k) || kind != "split" && k.pledge != H{} && k.absorbs == (kind == "absorb")) {
+			if k != nil && (kind == "sealed" || kind == "split" && splits(k) || kind != "split" && k.Pledge != H{} && k.Absorbs == (kind == "absorb")) {
 				caught.Store(true)
 			}
 		}
@@ -136,11 +139,11 @@ func midway(faults string, f func()) {
 					sleep(0.004)
 					continue
 				}
-				if hits[k.id]++; hits[k.id] <= 2 {
+				if hits[k.ID]++; hits[k.ID] <= 2 {
 					sleep(0.06 * rng.Float64() * rng.Float64())
 					l, how := shuffled(slices.Concat(s.members, s.reserves)), kinds[rng.IntN(len(kinds))]
 					l = l[:[]int{len(l) / 3, len(l) / 2, len(l), len(l)}[rng.IntN(4)]]
-					note(Event{Kind: "strike", Name: how, Bytes: k.id[:], Value: float64(len(l))})
+					note(Event{What: judge.Fault, Detail: how + " in a handover", Actor: k.Ref.String()})
 					outage(func() { strike(how, l, 1.5*rng.Float64()) })
 				}
 				busy.Unlock()
@@ -170,7 +173,7 @@ func struck(faults string, f func()) {
 // smallest is the smallest of the deepest sections. A phase that hits one section hits this.
 func smallest() section {
 	return slices.MinFunc(sectionsNow(), func(a, b section) int {
-		return (b.prefix.n-a.prefix.n)*1000 + len(a.members) + len(a.reserves) - len(b.members) - len(b.reserves)
+		return (b.Prefix.Len-a.Prefix.Len)*1000 + len(a.members) + len(a.reserves) - len(b.members) - len(b.reserves)
 	})
 }
 
@@ -179,12 +182,12 @@ func shrink() Prefix {
 	s := smallest()
 	l := slices.DeleteFunc(slices.Concat(s.reserves, s.healthy), func(p *proc) bool { return p.i < anchors })
 	each(l[:max(0, min(len(l), len(s.members)+len(s.reserves)-17))], (*proc).leave)
-	return s.prefix
+	return s.Prefix
 }
 
 // rivals has some streams get a receipt. The function that it returns offers other content for the same numbers.
 func rivals(s section, at []*proc) func(at []*proc) {
-	alice, bob := newClient(s.prefix), newClient(s.prefix)
+	alice, bob := newClient(s.Prefix), newClient(s.Prefix)
 	var had []Stream
 	for _, p := range at[:min(3, len(at))] {
 		stream := alice.streamTo(bob.addr)
@@ -197,10 +200,10 @@ func rivals(s section, at []*proc) func(at []*proc) {
 	}
 }
 func contend(p *proc, m Message) (delivered bool) {
-	_ = streaming(p.api, "Send", obj{"messages": [][]byte{m.enc()}}, 4*time.Second, func(r response) time.Duration {
+	_ = streaming(p.api, "Send", obj{"messages": [][]byte{m.Encode()}}, 4*time.Second, func(r response) time.Duration {
 		if r.Delivered != nil {
 			delivered = true
-			note(Event{Kind: "contended", Node: p.api, Bytes: r.Delivered.Attestation})
+			note(Event{What: judge.Contested, Actor: p.api, Bytes: r.Delivered.Attestation})
 		}
 		return 4 * time.Second
 	})
@@ -210,7 +213,7 @@ func contend(p *proc, m Message) (delivered bool) {
 // nextKey waits until the section has handed over.
 func nextKey(s section, seconds float64) bool {
 	return until(seconds, func() bool {
-		return slices.ContainsFunc(sectionsNow(), func(n section) bool { return n.prefix.overlaps(s.prefix) && n.gen > s.gen })
+		return slices.ContainsFunc(sectionsNow(), func(n section) bool { return n.Prefix.Overlaps(s.Prefix) && n.Generation > s.Generation })
 	})
 }
 
@@ -224,7 +227,7 @@ func forget(args []string) {
 	l := shuffled(s.healthy)
 	slices.SortStableFunc(l, func(a, b *proc) int { return min(b.i, anchors) - min(a.i, anchors) }) // Anchors are hit last.
 	victims, left := l[:min(n, len(l))], l[min(n, len(l)):]
-	behind := left[len(left)-min(len(left), len(l)-quorum(len(s.members))):]
+	behind := left[len(left)-min(len(left), len(l)-spec.Quorum(len(s.members))):]
 	if strings.Contains(args[4], "level") {
 		behind = nil
 	}
@@ -287,7 +290,7 @@ func rolling(args []string) {
 				if args[2] != "" {
 					sleep(number(args[2], 0))
 				} else if !until(*patience, func() (ok bool) { ok, why = p.ready(); return }) {
-					note(Event{Kind: "probe", Name: "every node comes back", Bad: true, Note: fmt.Sprintf("node %d says %q %.0f s after its restart", p.i, why, *patience)})
+					note(outcome("every node comes back", false, fmt.Sprintf("node %d says %q %.0f s after its restart", p.i, why, *patience)))
 					say("rolling: node %d, number %d of %d, is not ready: %s", p.i, 1+slices.Index(l, p), len(l), why)
 					halted.Store(true)
 				}
@@ -305,25 +308,25 @@ func rolling(args []string) {
 // another section. In a network of thousands of sections nearly every such node does; here most find their own again by luck.
 func stray([]string) {
 	s, strays := smallest(), 0
-	probe("the harness has made two sections", s.prefix.n > 0, "run it again")
+	probe("the harness has made two sections", s.Prefix.Len > 0, "run it again")
 	outage(func() {
 		for _, p := range shuffled(without(s.healthy, procs[:anchors]...)) {
-			for try, back := 0, true; try < 3 && back && len(s.members)-strays >= quorum(len(s.members)); try++ {
+			for try, back := 0, true; try < 3 && back && len(s.members)-strays >= spec.Quorum(len(s.members)); try++ {
 				p.kill()
 				p.swapDisk("empty")
 				p.start()
 				until(10, func() bool {
 					var st status
 					_ = call(p.api, "Status", obj{}, &st)
-					k, err := decode(st.Key, (*dec).key)
-					if back = err == nil && k.prefix.overlaps(s.prefix); !back && st.Stage == "knocking" {
+					k, err := decode(st.Key, (*dec).Key)
+					if back = err == nil && k.Prefix.Overlaps(s.Prefix); !back && st.Stage == "knocking" {
 						strays++
 					}
 					return st.Stage == "member" || !back && st.Stage == "knocking"
 				})
 			}
 		}
-		say("stray: %d of the %d members of %v are knocking elsewhere", strays, len(s.members), s.prefix)
+		say("stray: %d of the %d members of %v are knocking elsewhere", strays, len(s.members), s.Prefix)
 	})
 	sleep(3)
 }
@@ -357,7 +360,7 @@ func burst(args []string) {
 // gone:SECONDS:RATE:FAULT:TIMES parts the sections under a rush of messages whose senders leave once they are accepted, each on a new stream.
 // Then every node suffers the FAULT, if one is named, and all that is done so many TIMES before the heal. Nothing is sent again, so the sections must deliver by themselves.
 func gone(args []string) {
-	probe("the harness has made two sections", smallest().prefix.n > 0, "run it again")
+	probe("the harness has made two sections", smallest().Prefix.Len > 0, "run it again")
 	var from []*Client
 	for range 24 {
 		from = append(from, newClient(Prefix{}))
@@ -398,7 +401,7 @@ func exodus(args []string) {
 		ok := until(120, func() bool {
 			return !slices.ContainsFunc(l, func(p *proc) bool { return p.alive() || p.life.Load().expected.Load() })
 		})
-		note(Event{Kind: "probe", Name: "a leaver is let go", Bad: !ok, Note: describe()})
+		note(outcome("a leaver is let go", ok, describe()))
 	})
 }
 
@@ -458,7 +461,7 @@ func storm(args []string) {
 	var frail []*proc
 	if args[1] == "disks" {
 		for _, s := range sectionsNow() {
-			frail = append(frail, shuffled(without(s.healthy, procs[:anchors]...))[:len(s.members)-quorum(len(s.members))]...)
+			frail = append(frail, shuffled(without(s.healthy, procs[:anchors]...))[:len(s.members)-spec.Quorum(len(s.members))]...)
 		}
 		each(frail, (*proc).backUp)
 	}
@@ -510,11 +513,11 @@ var phase = map[string]func(args []string){
 	"merge": func(args []string) {
 		struck(args[0], func() {
 			short := shrink()
-			ok := short.n == 0 || until(150, func() bool {
+			ok := short.Len == 0 || until(150, func() bool {
 				sleep(1)
-				return !slices.ContainsFunc(sectionsNow(), func(s section) bool { return s.prefix == short })
+				return !slices.ContainsFunc(sectionsNow(), func(s section) bool { return s.Prefix == short })
 			})
-			note(Event{Kind: "probe", Name: "a short section merges", Bad: !ok, Note: describe()})
+			note(outcome("a short section merges", ok, describe()))
 			sleep(2)
 		})
 	},
@@ -591,7 +594,7 @@ var phase = map[string]func(args []string){
 	"bridge": func(args []string) {
 		var a, b []*proc
 		for _, s := range sectionsNow() {
-			l, n := append([]*proc{s.leader}, shuffled(without(s.healthy, s.leader))...), len(s.healthy)-quorum(len(s.members))
+			l, n := append([]*proc{s.leader}, shuffled(without(s.healthy, s.leader))...), len(s.healthy)-spec.Quorum(len(s.members))
 			a, b = append(a, l[:n]...), append(b, l[n:2*n]...)
 		}
 		defer drop("", func(p, q *proc) bool { return slices.Contains(a, p) && slices.Contains(b, q) })()

@@ -8,147 +8,84 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/bits"
 	"os"
 	"regexp"
 	"slices"
+
+	"github.com/lanternet/lanternet/tools/audit/spec"
 )
 
-type step struct {
-	Link
-	id   H
-	from *Key
-	kids []*Key
-}
-
-// graph holds every well-certified link that descends from the first key.
-type graph struct {
-	keys  map[H]*Key
-	steps map[H]*step
-	out   map[H][]*step
-}
-
-func newGraph() graph {
-	return graph{map[H]*Key{network.first.id: network.first}, map[H]*step{}, map[H][]*step{}}
-}
-
-// add takes a proof's links. It changes nothing if one is invalid.
-func (g *graph) add(now uint64, links []Link, bases ...*Key) (got []*step, orphan, ok bool) {
-	if len(links)+len(bases) == 0 {
-		return nil, false, true
-	}
-	n := graph{maps.Clone(g.keys), maps.Clone(g.steps), maps.Clone(g.out)}
-	for _, k := range bases {
-		n.keys[k.id] = k
-	}
-	var last H
-	for _, l := range links {
-		if l.parent == (H{}) {
-			l.parent = last
-		}
-		last = H{}
-		from := n.keys[l.parent]
-		if from == nil || l.kind == refound && (l.under != network.revision || now < from.birth+network.lifetime) {
-			orphan = true
-			continue
-		}
-		kids, valid := children(from, l)
-		s := n.steps[l.digest()]
-		if !valid {
-			return nil, false, false
-		}
-		if s == nil {
-			s = &step{l, l.digest(), from, kids}
-			for _, k := range kids {
-				n.keys[k.id] = k
-			}
-			for _, o := range n.steps {
-				if k := merged(s, o); k != nil {
-					n.keys[k.id] = k
-				}
-			}
-			n.steps[s.id], n.out[from.id] = s, append(slices.Clone(n.out[from.id]), s)
-		}
-		if got = append(got, s); len(s.kids) > 0 {
-			last = s.kids[len(s.kids)-1].id
-		}
-	}
-	*g = n
-	return got, orphan, true
-}
-
 type Verifier struct {
-	graph
+	spec.Graph
 	home      H
 	now       uint64
 	accepted  map[H]*Key
-	next      map[H]*step      // the accepted link of a key
+	next      map[H]*spec.Step // the accepted link of a key
 	confirmed map[Ref][]uint64 // for each trail or checkpoint, the regions on which it rests
 }
 
 func newVerifier(home H) *Verifier {
-	return &Verifier{graph: newGraph(), home: home, accepted: map[H]*Key{network.first.id: network.first}, next: map[H]*step{}, confirmed: map[Ref][]uint64{}}
-}
-func liveAt(k *Key, now uint64) bool {
-	return now < k.birth+network.lifetime && k.birth <= now+network.skew
+	return &Verifier{Graph: spec.NewGraph(network.first), home: home, accepted: map[H]*Key{network.first.ID: network.first}, next: map[H]*spec.Step{}, confirmed: map[Ref][]uint64{}}
 }
 func countsAt(k *Key, keys map[H]*Key, now uint64) bool {
 	for _, o := range keys {
-		if o.gen > k.gen && o.later(k) && o.prefix.overlaps(k.prefix) && now >= o.birth+network.grace {
+		if o.Succeeds(k) && now >= o.Birth+network.Grace {
 			return false
 		}
 	}
-	return liveAt(k, now)
+	return k.Live(now)
 }
 func (v *Verifier) counts(k *Key) bool { return countsAt(k, v.accepted, v.now) }
 func headsOf(keys map[H]*Key, scope Prefix) (heads []*Key) {
 	var best *Key
 	finer := false
 	for _, k := range keys {
-		if k.prefix.overlaps(scope) && k.prefix.n <= scope.n && (best == nil || k.gen > best.gen) {
+		if k.Prefix.Overlaps(scope) && k.Prefix.Len <= scope.Len && (best == nil || k.Generation > best.Generation) {
 			best = k
 		}
 	}
 	for _, k := range keys {
-		finer = finer || k.prefix.overlaps(scope) && k.gen > best.gen
+		finer = finer || k.Prefix.Overlaps(scope) && k.Generation > best.Generation
 	}
 	if !finer {
 		return []*Key{best}
 	}
-	for side := range uint64(2) {
-		heads = append(heads, headsOf(keys, Prefix{scope.n + 1, scope.bits | side<<(63-scope.n)})...)
+	for side := range 2 {
+		heads = append(heads, headsOf(keys, scope.Child(side))...)
 	}
-	slices.SortFunc(heads, func(a, b *Key) int { return cmp.Or(cmp.Compare(a.prefix.bits, b.prefix.bits), a.prefix.n-b.prefix.n) })
+	slices.SortFunc(heads, func(a, b *Key) int {
+		return cmp.Or(cmp.Compare(a.Prefix.Bits, b.Prefix.Bits), a.Prefix.Len-b.Prefix.Len)
+	})
 	return slices.Compact(heads)
 }
-func (v *Verifier) head(a H) *Key { return headsOf(v.accepted, point(a))[0] }
+func (v *Verifier) head(a H) *Key { return headsOf(v.accepted, spec.Point(a))[0] }
 func (v *Verifier) followed() []*Key {
 	h := v.head(v.home)
-	if h.pledge == (H{}) {
+	if h.Pledge == (H{}) {
 		return []*Key{h}
 	}
-	return append(headsOf(v.accepted, h.prefix.sibling()), h)
+	return append(headsOf(v.accepted, h.Prefix.Sibling()), h)
 }
-func (v *Verifier) accept(s *step) {
-	v.next[s.from.id] = s
-	for _, k := range s.kids {
-		v.accepted[k.id] = k
+func (v *Verifier) accept(s *spec.Step) {
+	v.next[s.From.ID] = s
+	for _, k := range s.Children {
+		v.accepted[k.ID] = k
 	}
 	for _, o := range v.next {
-		if k := merged(s, o); k != nil {
-			v.accepted[k.id] = k
+		if k := spec.Merged(s, o); k != nil {
+			v.accepted[k.ID] = k
 		}
 	}
 }
-func (v *Verifier) ancestry(k *Key, seen map[H]bool) (path []*step) {
-	if v.accepted[k.id] != nil {
+func (v *Verifier) ancestry(k *Key, seen map[H]bool) (path []*spec.Step) {
+	if v.accepted[k.ID] != nil {
 		return nil
 	}
-	for _, o := range k.origins {
-		if s := v.steps[o]; s != nil && !seen[o] {
+	for _, o := range k.Origins {
+		if s := v.Steps[o]; s != nil && !seen[o] {
 			seen[o] = true
-			path = append(append(path, v.ancestry(s.from, seen)...), s)
+			path = append(append(path, v.ancestry(s.From, seen)...), s)
 		}
 	}
 	return
@@ -156,14 +93,14 @@ func (v *Verifier) ancestry(k *Key, seen map[H]bool) (path []*step) {
 
 // region names a section's region by the first bit in which it differs from home. The own section has none.
 func (v *Verifier) region(p Prefix) uint64 {
-	return 1 << 63 >> bits.LeadingZeros64(p.dist(point(v.home)))
+	return 1 << 63 >> bits.LeadingZeros64(p.Distance(spec.Point(v.home)))
 }
 
 // rests gives the regions of a trail that has a start.
-func (v *Verifier) rests(t []Vouch) (regions uint64) {
+func (v *Verifier) rests(t []spec.Vouch) (regions uint64) {
 	for _, w := range t[:v.start(t)+1] {
-		if w.by.prefix.n != 1 || v.head(v.home).prefix != w.by.prefix.sibling() {
-			regions |= v.region(w.by.prefix)
+		if w.By.Prefix.Len != 1 || v.head(v.home).Prefix != w.By.Prefix.Sibling() {
+			regions |= v.region(w.By.Prefix)
 		}
 	}
 	return regions
@@ -171,11 +108,11 @@ func (v *Verifier) rests(t []Vouch) (regions uint64) {
 
 // enough says whether a key's confirmations suffice for its ancestry, or that is a rival, and so only to be reported.
 func (v *Verifier) enough(k *Key) bool {
-	path, expired := v.ancestry(k, map[H]bool{}), func(k *Key) bool { return v.now >= k.birth+network.lifetime }
+	path, expired := v.ancestry(k, map[H]bool{}), func(k *Key) bool { return v.now >= k.Birth+network.Lifetime }
 	witnesses := slices.Clone(v.confirmed[k.Ref])
-	for _, h := range headsOf(v.accepted, k.prefix) {
+	for _, h := range headsOf(v.accepted, k.Prefix) {
 		if !expired(h) {
-			witnesses = append(witnesses, v.region(h.prefix))
+			witnesses = append(witnesses, v.region(h.Prefix))
 		}
 	}
 	for _, regions := range v.confirmed[k.Ref] {
@@ -183,28 +120,28 @@ func (v *Verifier) enough(k *Key) bool {
 			return true
 		}
 	}
-	return !slices.ContainsFunc(path, func(s *step) bool { return v.next[s.from.id] != s && expired(s.from) }) ||
-		slices.ContainsFunc(path, func(s *step) bool { return v.next[s.from.id] != nil && v.next[s.from.id] != s })
+	return !slices.ContainsFunc(path, func(s *spec.Step) bool { return v.next[s.From.ID] != s && expired(s.From) }) ||
+		slices.ContainsFunc(path, func(s *spec.Step) bool { return v.next[s.From.ID] != nil && v.next[s.From.ID] != s })
 }
-func (v *Verifier) start(t []Vouch) int {
-	return slices.IndexFunc(t, func(w Vouch) bool {
-		return v.accepted[w.by.id] != nil && v.counts(w.by) && slices.ContainsFunc(v.followed(), func(f *Key) bool {
-			return f.id == w.by.id || f.gen > w.by.gen && f.prefix.overlaps(w.by.prefix)
+func (v *Verifier) start(t []spec.Vouch) int {
+	return slices.IndexFunc(t, func(w spec.Vouch) bool {
+		return v.accepted[w.By.ID] != nil && v.counts(w.By) && slices.ContainsFunc(v.followed(), func(f *Key) bool {
+			return f.ID == w.By.ID || f.Generation > w.By.Generation && f.Prefix.Overlaps(w.By.Prefix)
 		})
 	})
 }
 
 // trail says whether a trail has a start, and if so whether it is good.
-func (v *Verifier) trail(t []Vouch) (started, good bool) {
+func (v *Verifier) trail(t []spec.Vouch) (started, good bool) {
 	start := v.start(t)
-	if start < 0 || slices.ContainsFunc(t[:start], func(w Vouch) bool { return !v.counts(w.by) }) {
+	if start < 0 || slices.ContainsFunc(t[:start], func(w spec.Vouch) bool { return !v.counts(w.By) }) {
 		return false, false
 	}
-	target := t[0].for_.prefix
+	target := t[0].For.Prefix
 	for i, w := range t[:start+1] {
-		if !validRoster(w.by.roster) || bits.OnesCount64(w.by.prefix.dist(w.for_.prefix)) != 1 ||
-			i > 0 && w.for_ != t[i-1].by.Ref || w.for_.prefix.dist(target) >= w.by.prefix.dist(target) ||
-			!w.good() {
+		if !spec.ValidRoster(w.By.Roster) || bits.OnesCount64(w.By.Prefix.Distance(w.For.Prefix)) != 1 ||
+			i > 0 && w.For != t[i-1].By.Ref || w.For.Prefix.Distance(target) >= w.By.Prefix.Distance(target) ||
+			!w.Good() {
 			return true, false
 		}
 	}
@@ -212,31 +149,33 @@ func (v *Verifier) trail(t []Vouch) (started, good bool) {
 }
 
 // warranted gives the bases of a proof that count.
-func (v *Verifier) warranted(p Proof) (out []*Key, passedOver, ok bool) {
+func (v *Verifier) warranted(p spec.Proof) (out []*Key, passedOver, ok bool) {
 	own := v.head(v.home)
-	for _, b := range p.bases {
-		if !validRoster(b.roster) || b.prefix.n > 32 {
+	for _, b := range p.Bases {
+		if !spec.ValidRoster(b.Roster) || b.Prefix.Len > 32 {
 			return nil, false, false
 		}
-		if !slices.ContainsFunc(headsOf(v.accepted, b.prefix), b.later) {
+		if !slices.ContainsFunc(headsOf(v.accepted, b.Prefix), b.Later) {
 			continue
 		}
 		good := false
-		switch c, half, under := p.checkpoint, v.next[own.id], v.accepted[b.under]; b.warrant {
-		case byAnchors:
-			if c == nil || c.for_ != b.Ref {
+		switch c, half, under := p.Checkpoint, v.next[own.ID], v.accepted[b.Under]; b.Warrant {
+		case spec.ByAnchors:
+			if c == nil || c.For != b.Ref {
 				return nil, false, false
 			}
-			good = !c.stale() && v.now >= own.birth+network.lifetime && liveAt(b.Key, v.now) && b.prefix.has(v.home)
-		case byPledge:
-			good = half != nil && half.half() && b.prefix == own.prefix.sibling() &&
-				slices.ContainsFunc(p.links, func(l Link) bool { return l.parent == b.id && l.digest() == half.pledges[b.prefix.side()] })
+			good = !stale(c) && v.now >= own.Birth+network.Lifetime && b.Key.Live(v.now) && b.Prefix.Contains(v.home)
+		case spec.ByPledge:
+			good = half != nil && half.Half() && b.Prefix == own.Prefix.Sibling() &&
+				slices.ContainsFunc(p.Links, func(l spec.Link) bool {
+					return l.Parent == b.ID && network.Statement(l) == half.Pledges[b.Prefix.Side()]
+				})
 		default:
-			if good = under != nil && under.prefix.has(v.home) && v.counts(under); good && !b.listedBy(under) {
+			if good = under != nil && under.Prefix.Contains(v.home) && v.counts(under); good && !b.ListedBy(under) {
 				return nil, false, false
 			}
 		}
-		if good && b.birth <= v.now+network.skew {
+		if good && b.Birth <= v.now+network.Skew {
 			out = append(out, b.Key)
 		} else {
 			passedOver = true
@@ -244,70 +183,72 @@ func (v *Verifier) warranted(p Proof) (out []*Key, passedOver, ok bool) {
 	}
 	return out, passedOver, true
 }
-func (v *Verifier) take(p Proof) string {
-	before, trail := v.graph, p.trail
+func (v *Verifier) take(p spec.Proof) string {
+	before, trail := v.Graph, p.Trail
 	bases, missing, ok := v.warranted(p)
-	if c := p.checkpoint; !ok || c != nil && v.accepted[c.for_.id] == nil && !c.stale() && !c.good() {
+	if c := p.Checkpoint; !ok || c != nil && v.accepted[c.For.ID] == nil && !stale(c) && !network.Confirms(*c) {
 		return "invalid"
 	}
-	if len(trail) > 0 && v.accepted[trail[0].for_.id] != nil {
+	if len(trail) > 0 && v.accepted[trail[0].For.ID] != nil {
 		trail = nil
 	}
 	if started, good := v.trail(trail); started && !good {
 		return "invalid"
 	}
-	got, orphan, ok := v.add(v.now, p.links, bases...)
-	if missing = missing || orphan; !ok {
+	grown := v.With(bases...)
+	got, ok := grown.Add(v.now, p.Links...)
+	if !ok {
 		return "invalid"
 	}
-	if c := p.checkpoint; c != nil && !c.stale() {
-		v.confirmed[c.for_] = []uint64{0}
+	v.Graph, missing = grown, missing || len(got) < len(p.Links)
+	if c := p.Checkpoint; c != nil && !stale(c) {
+		v.confirmed[c.For] = []uint64{0}
 	}
 	fork := false
-	accept := func(path ...*step) bool {
-		if slices.ContainsFunc(path, func(s *step) bool { return v.next[s.from.id] != nil && v.next[s.from.id] != s }) {
+	accept := func(path ...*spec.Step) bool {
+		if slices.ContainsFunc(path, func(s *spec.Step) bool { return v.next[s.From.ID] != nil && v.next[s.From.ID] != s }) {
 			fork = true
 			return false
 		}
 		for _, s := range path {
 			v.accept(s)
-			fork = fork || len(v.out[s.from.id]) > 1
+			fork = fork || len(v.Out[s.From.ID]) > 1
 		}
 		return true
 	}
 	for _, k := range bases {
 		if accept(v.ancestry(k, map[H]bool{})...) {
-			v.accepted[k.id] = k
+			v.accepted[k.ID] = k
 		}
 	}
 again:
 	for _, f := range headsOf(v.accepted, Prefix{}) {
-		if c := v.out[f.id]; len(c) == 1 && v.next[f.id] == nil && v.counts(f) && c[0].birth <= v.now+network.skew {
+		if c := v.Out[f.ID]; len(c) == 1 && v.next[f.ID] == nil && v.counts(f) && c[0].Birth <= v.now+network.Skew {
 			accept(c[0])
 			goto again
 		}
 	}
 	if _, good := v.trail(trail); good {
-		v.confirmed[trail[0].for_], trail = append(v.confirmed[trail[0].for_], v.rests(trail)), nil
+		v.confirmed[trail[0].For], trail = append(v.confirmed[trail[0].For], v.rests(trail)), nil
 	}
 	for r := range v.confirmed {
-		if k := v.keys[r.id]; k != nil && k.Ref == r && liveAt(k, v.now) && v.enough(k) {
+		if k := v.Keys[r.ID]; k != nil && k.Ref == r && k.Live(v.now) && v.enough(k) {
 			if delete(v.confirmed, r); accept(v.ancestry(k, map[H]bool{})...) {
 				goto again
 			}
 		}
 	}
-	if own := v.next[v.head(v.home).id]; own != nil && own.half() {
-		other := own.from.prefix.sibling()
-		for _, s := range []*step{v.steps[own.yielded], v.steps[own.pledges[other.side()]]} {
-			if s != nil && s.from.prefix == other && v.next[s.from.id] == nil && s.birth <= v.now+network.skew && accept(append(v.ancestry(s.from, map[H]bool{}), s)...) {
+	if own := v.next[v.head(v.home).ID]; own != nil && own.Half() {
+		other := own.From.Prefix.Sibling()
+		for _, s := range []*spec.Step{v.Steps[own.Yielded], v.Steps[own.Pledges[other.Side()]]} {
+			if s != nil && s.From.Prefix == other && v.next[s.From.ID] == nil && s.Birth <= v.now+network.Skew && accept(append(v.ancestry(s.From, map[H]bool{}), s)...) {
 				goto again
 			}
 		}
 	}
 	for _, s := range got {
-		taken := v.next[s.from.id]
-		if v.accepted[s.from.id] != nil && len(v.out[s.from.id]) > 1 && (before.steps[s.id] == nil || taken != nil && taken != s) {
+		taken := v.next[s.From.ID]
+		if v.accepted[s.From.ID] != nil && len(v.Out[s.From.ID]) > 1 && (before.Steps[s.ID] == nil || taken != nil && taken != s) {
 			fork = true
 		}
 		missing = missing || taken != s
@@ -315,41 +256,41 @@ again:
 	switch {
 	case fork:
 		return "fork"
-	case missing, len(p.trail) > 0 && v.accepted[p.trail[0].for_.id] == nil, p.checkpoint != nil && v.accepted[p.checkpoint.for_.id] == nil:
+	case missing, len(p.Trail) > 0 && v.accepted[p.Trail[0].For.ID] == nil, p.Checkpoint != nil && v.accepted[p.Checkpoint.For.ID] == nil:
 		return "missing"
 	}
 	return "accepted"
 }
 func (v *Verifier) lookup(r Ref) string {
-	k := v.keys[r.id]
+	k := v.Keys[r.ID]
 	switch {
-	case k != nil && (k.Ref != r || v.now >= k.birth+network.lifetime):
+	case k != nil && (k.Ref != r || v.now >= k.Birth+network.Lifetime):
 		return "invalid"
-	case v.accepted[r.id] != nil && v.counts(k):
+	case v.accepted[r.ID] != nil && v.counts(k):
 		return "accepted"
-	case slices.ContainsFunc(headsOf(v.accepted, r.prefix), func(h *Key) bool { return h.gen >= r.gen }):
+	case slices.ContainsFunc(headsOf(v.accepted, r.Prefix), func(h *Key) bool { return h.Generation >= r.Generation }):
 		return "invalid"
 	}
 	return "missing"
 }
-func (v *Verifier) attested(a Attestation, reader bool) string {
-	verdict := v.lookup(a.key)
-	if verdict == "accepted" && !a.signedBy(v.keys[a.key.id], reader) {
+func (v *Verifier) attested(a spec.Attestation, reader bool) string {
+	verdict := v.lookup(a.Key)
+	if verdict == "accepted" && !a.SignedBy(v.Keys[a.Key.ID], reader) {
 		return "invalid"
 	}
 	return verdict
 }
-func (v *Verifier) known(scope Prefix) Known {
-	k := Known{scope: scope}
+func (v *Verifier) known(scope Prefix) spec.Known {
+	k := spec.Known{Scope: scope}
 	for _, h := range headsOf(v.accepted, scope) {
-		k.heads = append(k.heads, h.Ref)
-		if s := v.next[h.id]; s != nil && s.half() {
-			k.tips = append(k.tips, Ref{h.prefix, h.gen + 1, s.id})
+		k.Heads = append(k.Heads, h.Ref)
+		if s := v.next[h.ID]; s != nil && s.Half() {
+			k.Tips = append(k.Tips, Ref{Prefix: h.Prefix, Generation: h.Generation + 1, ID: s.ID})
 		}
 	}
-	for _, c := range v.keys {
-		if len(v.out[c.id]) == 0 && c.prefix.overlaps(scope) && !slices.Contains(k.heads, c.Ref) {
-			k.tips = append(k.tips, c.Ref)
+	for _, c := range v.Keys {
+		if len(v.Out[c.ID]) == 0 && c.Prefix.Overlaps(scope) && !slices.Contains(k.Heads, c.Ref) {
+			k.Tips = append(k.Tips, c.Ref)
 		}
 	}
 	return k
@@ -388,26 +329,21 @@ func vectors(path string) bool {
 			b, got := unhex(s.Bytes), "invalid"
 			switch s.Type {
 			case "Proof":
-				got = v.take(must(decode(b, (*dec).proof)))
+				got = v.take(must(decode(b, (*dec).Proof)))
 			case "Ref":
-				got = v.lookup(must(decode(b, (*dec).ref)))
+				got = v.lookup(must(decode(b, (*dec).Ref)))
 			case "Attestation":
-				got = v.attested(must(decode(b, (*dec).attestation)), true)
+				got = v.attested(must(decode(b, (*dec).Attestation)), true)
 			case "Receipt":
-				d := &dec{b}
-				p, later, a := d.pos(), many(d, 1024, (*dec).h), d.attestation()
-				for _, h := range later {
-					p = p.next(a.stream, h)
-				}
-				if a.inbox && p == a.pos {
-					got = v.attested(a, false)
+				if r := must(decode(b, (*dec).Receipt)); network.Leads(r) {
+					got = v.attested(r.Attestation, false)
 				}
 			default:
 				continue
 			}
 			var heads []string
 			for _, h := range headsOf(v.accepted, Prefix{}) {
-				heads = append(heads, fmt.Sprintf("%x", h.id))
+				heads = append(heads, fmt.Sprintf("%x", h.ID))
 			}
 			if ran++; got != s.Verdict || !slices.Equal(heads, s.Heads) {
 				wrong++

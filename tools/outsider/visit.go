@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
 )
 
 var contactForm = regexp.MustCompile(`^([0-9a-f]{64})@([^,]+):\d+(?:,(https?://.+))?$`)
@@ -56,11 +58,11 @@ func visit(networkFile, contactsFile, recordFile string) bool {
 
 	openRecord(recordFile)
 	defer closeRecord()
-	note(Event{Kind: "network", Bytes: file})
+	noteNetwork()
 	for _, p := range procs {
 		p.note("listed")
 	}
-	note(Event{Kind: "phase", Name: "start"})
+	note(Event{What: judge.Phase, Detail: "start"})
 	say("seed %d; %d nodes", *seed, len(procs))
 	var quit, quitReading atomic.Bool
 	startChronicle()
@@ -79,14 +81,14 @@ func visit(networkFile, contactsFile, recordFile string) bool {
 	say("the load has ended; a second signal starts the last reading")
 	showProgressUntil(signals)
 
-	note(Event{Kind: "phase", Name: "ending"})
-	for _, kind := range []string{"final", "salvage"} {
+	note(Event{What: judge.Phase, Detail: "ending"})
+	for _, kind := range []string{judge.Final, judge.Salvage} {
 		for some := range slices.Chunk(everyone, 4) { // A node limits the memory for one address's calls.
 			each(some, func(c *Client) { c.drain(kind, nil) })
 		}
 	}
 	say("read every mailbox at every survivor;  %s", describe())
-	note(Event{Kind: "end"})
+	note(Event{What: judge.Ended})
 	return true
 }
 
@@ -111,7 +113,9 @@ func probeEveryNode() {
 			_ = call(p.api, "Status", obj{}, &s)
 			return (s.Stage == "member" || s.Stage == "reserve") && s.Lacks == ""
 		})
-		note(Event{Kind: "probe", Name: comesBack, Node: p.api, Bad: !ready, Note: fmt.Sprintf("%s: %+v", p.api, s)})
+		e := outcome(comesBack, ready, fmt.Sprintf("%+v", s))
+		e.Actor = p.api
+		note(e)
 	})
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
+	"github.com/lanternet/lanternet/tools/audit/judge"
 )
 
 // The workloads show what real processes do under load; no gain was measured. They are off because they take about an hour. Turn them on, by
@@ -165,15 +166,22 @@ func TestOverload(t *testing.T) {
 	if delete(r.ViolationCounts, check.Late); len(r.ViolationCounts) > 0 {
 		t.Error("mail was lost")
 	}
-	var record struct {
-		Sent []struct{ Accepted, Delivered time.Time }
-	}
-	if err := json.Unmarshal(saved.Bytes(), &record); err != nil || int64(len(record.Sent)) != r.Sent {
-		t.Fatalf("the record has %d messages: %v", len(record.Sent), err)
-	}
+	accepted := map[judge.Label]time.Time{}
 	var longest time.Duration
-	for _, m := range record.Sent {
-		longest = max(longest, m.Delivered.Sub(m.Accepted))
+	for line := range bytes.Lines(saved.Bytes()) {
+		var e judge.Event
+		if err := json.Unmarshal(line, &e); err != nil {
+			t.Fatal(err)
+		}
+		switch e.What {
+		case judge.Promised:
+			accepted[e.Message] = e.At
+		case judge.Receipted:
+			longest = max(longest, e.At.Sub(accepted[e.Message]))
+		}
+	}
+	if int64(len(accepted)) != r.Sent {
+		t.Fatalf("the record has %d messages", len(accepted))
 	}
 	if t.Logf("an accepted message waited at most %v", longest); longest > check.Deadline {
 		t.Error("more was accepted than could be delivered in time")

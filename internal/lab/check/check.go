@@ -1,5 +1,5 @@
-// Package check holds a record of what clients sent and got back against
-// Lanternet's promises.
+// Package check is the lab's judge of its own runs. It works in memory, on each host's share of a run, and with
+// the simulator's signatures too. A saved record is for tools/audit, which has every rule that this package has.
 //
 // It shares no logic with the nodes or the client. It borrows their structs,
 // but spells out the encoding, the hashes and the rules again, and verifies

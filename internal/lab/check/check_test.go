@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
+	"github.com/lanternet/lanternet/tools/audit/judge"
 )
 
 // run is a clean record, made with the production encoding, of three messages
@@ -24,6 +26,7 @@ type run struct {
 	rival      chain.Link
 	stream     mail.Stream
 	positions  []mail.Position
+	serving    []chain.Ref
 	key, other chain.Trusted // the recipient's section, and its sibling
 }
 
@@ -44,16 +47,19 @@ func cleanRun() *run {
 		r.Steps = append(r.Steps, chain.Step{Parent: *parent.Key, Link: link})
 	}
 
-	r.stream = mail.Stream{Sender: quorum.PublicKey{1}, Recipient: r.key.Prefix.Last(), Nonce: [8]byte{2}}
+	sender := quorum.NewSecret([32]byte{1})
+	r.Hosts, r.Params.MinSeats, r.serving = 1, 7, slices.Clone(r.Heads)
+	r.stream = mail.Stream{Sender: sender.Public(), Recipient: r.key.Prefix.Last(), Nonce: [8]byte{2}}
 	box, position := check.Mailbox{Recipient: r.stream.Recipient}, mail.Position{}
 	for i := range 3 {
 		payload := sha256.Sum256([]byte{byte(i)})
-		position = position.Next(b.Network, r.stream, payload)
+		signed := mail.Message{Stream: r.stream, After: position, Payload: []byte{byte(i)}, Rank: 7}
+		position = signed.Sign(b.Network, sender)
 		r.positions = append(r.positions, position)
 		r.Sent = append(r.Sent, check.Sent{Serial: i, Stream: r.stream, Payload: payload, Scheduled: b.Now, Delivered: b.Now.Add(time.Second)})
 		box.Expected = append(box.Expected, check.Letter{Serial: i, Sender: r.stream.Sender, Payload: payload})
+		box.Read = append(box.Read, check.Letter{Sender: r.stream.Sender, Payload: payload, Signed: &signed})
 	}
-	box.Read = slices.Clone(box.Expected)
 	r.Mailboxes = []check.Mailbox{box}
 	for i := range r.Sent {
 		r.Sent[i].Receipt = r.receipt(i, mail.Inbox, r.key, r.key.Roster.Quorum())
@@ -81,6 +87,22 @@ func (r *run) outage(from, to time.Duration, struck ...address.Prefix) {
 
 func (r *run) deliverAt(seconds time.Duration) {
 	r.Sent[0].Delivered = r.b.Now.Add(seconds * time.Second)
+}
+
+// auditAgrees demands that tools/audit finds the same in the saved record: one kind of violation, or none.
+func (r *run) auditAgrees(t *testing.T, kind check.Kind) {
+	t.Helper()
+	rule := map[check.Kind]judge.Rule{
+		check.Lost: judge.Kept, check.Unreadable: judge.Kept, check.ReadLate: judge.Kept, check.Late: judge.InTime,
+		check.Duplicate: judge.Once, check.Reordered: judge.Ordered, check.Foreign: judge.Authentic, check.Forged: "P1",
+		check.Undelivered: judge.Taken, check.Unaccepted: judge.Taken, check.Stuck: judge.NeverDropped,
+		check.Rivals: judge.OneSuccessor, check.Ownership: judge.Owned,
+	}[kind]
+	v := judge.Judge(r.Saved(r.serving, nil, r.b.Now, r.b.Now))
+	matches := func(broken judge.Rule) bool { return strings.HasPrefix(string(broken), string(rule)) }
+	if slices.ContainsFunc(v.Broken(), matches) != (kind != "") {
+		t.Errorf("tools/audit should find %q:\n%v", rule, v)
+	}
 }
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
@@ -135,6 +157,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			if got := slices.Collect(maps.Keys(v.Counts)); len(got) > 1 || append(got, "")[0] != c.want {
 				t.Errorf("want only %q, got %v", c.want, v.Examples)
 			}
+			r.auditAgrees(t, c.want)
 		})
 	}
 }
@@ -166,7 +189,11 @@ func TestOnlyAnOutageOnItsWayExcusesAMessage(t *testing.T) {
 	for section := range 256 {
 		r.Outages = nil
 		r.outage(5, 50, address.Address{byte(section)}.Prefix(8))
-		if late := r.Check().Counts[check.Late] > 0; !late {
+		late := r.Check().Counts[check.Late] > 0
+		if section%8 == 0 {
+			r.auditAgrees(t, map[bool]check.Kind{true: check.Late}[late])
+		}
+		if !late {
 			excusing++
 		} else if onTheWay[byte(section)] {
 			t.Errorf("section %08b is on the way from %08b to %08b, and its outage was no excuse", section, from, to)
@@ -209,5 +236,8 @@ func TestOwners(t *testing.T) {
 		if clean := len(v.Counts) == 0; clean != (c.sections > 0) || (clean && len(sections) != c.sections) {
 			t.Errorf("%s: sections %v, violations %v", name, sections, v.Examples)
 		}
+		r := cleanRun()
+		r.serving = c.serving
+		r.auditAgrees(t, map[int]check.Kind{0: check.Ownership}[c.sections])
 	}
 }

@@ -30,18 +30,9 @@ const (
 	viaVariable  = "LANTERNET_RECORD_VIA"
 )
 
-// label names a message, and determines its payload. Run tells apart what a sender signed for one number before and after a kill.
-type label struct {
-	From, To string
-	Number   int
-	Run      int
-}
-
-func (l label) String() string { return fmt.Sprintf("%s %s %d %d", l.From, l.To, l.Number, l.Run) }
-
-func (l label) payload() string {
-	if l.isFile() {
-		return l.file()
+func payloadOf(l label) string {
+	if isFile(l) {
+		return fileOf(l)
 	}
 	padding := 200
 	if l.Number%50 == 0 {
@@ -54,7 +45,7 @@ func (l label) payload() string {
 
 func parseLabel(payload string) (l label, ok bool) {
 	_, err := fmt.Sscanf(payload, "%s %s %d %d", &l.From, &l.To, &l.Number, &l.Run)
-	return l, err == nil && payload == l.payload()
+	return l, err == nil && payload == payloadOf(l)
 }
 
 // letter is what `lanternet recv --json` and the gateway give, and what the library's reader prints.
@@ -93,9 +84,9 @@ func playRole(role string, args []string) {
 		for i := run; ; i++ {
 			name, text, _ := strings.Cut(args[2+i%(len(args)-2)], "=")
 			to := must(client.ParseIdentity(text))
-			l := label{filepath.Base(dir), name, int(c.Sent(to)) + 1, run}
+			l := label{From: filepath.Base(dir), To: name, Number: int(c.Sent(to)) + 1, Run: run}
 			emit(event{What: posted, Message: l})
-			sending := must(c.Send(ctx, to, []byte(l.payload())))
+			sending := must(c.Send(ctx, to, []byte(payloadOf(l))))
 			go func() {
 				if _, err := sending.Accepted(ctx); err == nil {
 					emit(event{What: promised, Message: l})
@@ -232,7 +223,7 @@ func (r *recorder) steadySender(name string) {
 	for i := 0; pause(r.sending, 400*time.Millisecond); i++ {
 		l, began := r.next(name, i), time.Now()
 		r.log(event{Actor: name, What: posted, Message: l})
-		sending := must(c.Send(ctx, r.id(l.To), []byte(l.payload())))
+		sending := must(c.Send(ctx, r.id(l.To), []byte(payloadOf(l))))
 		waits.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 2*patience)
 			defer cancel()
@@ -257,9 +248,9 @@ func (r *recorder) steadySender(name string) {
 func (r *recorder) commandSender(name string) {
 	for i := 0; pause(r.sending, 700*time.Millisecond); i++ {
 		l, receipt := r.next(name, i), filepath.Join(r.dir, name+".receipt")
-		args := []string{"send", l.To, l.payload(), "--as", name, "--timeout", "5s"}
-		if l.isFile() {
-			must(0, os.WriteFile(receipt+".file", []byte(l.payload()), 0o600))
+		args := []string{"send", l.To, payloadOf(l), "--as", name, "--timeout", "5s"}
+		if isFile(l) {
+			must(0, os.WriteFile(receipt+".file", []byte(payloadOf(l)), 0o600))
 			args[2] = "--file=" + receipt + ".file"
 		}
 		switch i % 5 {
@@ -301,7 +292,7 @@ func (r *recorder) commandSender(name string) {
 
 // verify demands that a receipt file proves its own message, and no other.
 func (r *recorder) verify(name string, l label, receipt string) {
-	for payload, want := range map[string]int{l.payload(): 0, l.payload() + "x": 5} {
+	for payload, want := range map[string]int{payloadOf(l): 0, payloadOf(l) + "x": 5} {
 		must(0, os.WriteFile(receipt+".payload", []byte(payload), 0o600))
 		if code, _, stderr := r.lanternet("verify", receipt, "--payload", receipt+".payload", "--to", l.To); code != want {
 			r.wrong(name, "verify ended with %d and not %d for %v: %s", code, want, l, stderr)
@@ -315,7 +306,7 @@ func (r *recorder) passingSenders() {
 	for i := 0; pause(r.sending, 3*time.Second); i++ {
 		l := label{From: r.name(fmt.Sprint("passer", i), strconv.Itoa(i/len(r.recipients)%2)), To: r.recipients[i%len(r.recipients)], Number: 1}
 		r.log(event{Actor: "passers", What: posted, Message: l})
-		code, _, stderr := r.lanternet("send", l.To, l.payload(), "--as", l.From, "--accepted", "--timeout", "10s")
+		code, _, stderr := r.lanternet("send", l.To, payloadOf(l), "--as", l.From, "--accepted", "--timeout", "10s")
 		what := map[int]string{0: promised, 4: unsent, 6: unsent}[code]
 		if what == "" {
 			what = note
@@ -360,7 +351,7 @@ func (r *recorder) gatewaySender(name string) {
 		var answer string
 		url := fmt.Sprintf("http://%s/v1/messages?wait=%d&to=%v", listen, wait, r.id(l.To))
 		for end := time.Now().Add(deadline); status == 0 && time.Now().Before(end); {
-			if status, answer = ask(http.MethodPost, url, fmt.Sprint(l.To, "-", l.Number), l.payload()); status == 0 {
+			if status, answer = ask(http.MethodPost, url, fmt.Sprint(l.To, "-", l.Number), payloadOf(l)); status == 0 {
 				time.Sleep(50 * time.Millisecond)
 			}
 		}

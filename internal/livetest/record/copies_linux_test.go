@@ -54,7 +54,7 @@ func (r *recorder) restoredGateway(name string) {
 	post := func(l label, wait int) (status int, answer string) {
 		url := fmt.Sprintf("http://%s/v1/messages?wait=%d&to=%v", listen, wait, r.id(l.To))
 		for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			status, answer = ask(http.MethodPost, url, fmt.Sprint(l.To, "-", l.Number), l.payload())
+			status, answer = ask(http.MethodPost, url, fmt.Sprint(l.To, "-", l.Number), payloadOf(l))
 			if status != 0 && (status != http.StatusAccepted || wait == 0) {
 				break
 			}
@@ -118,7 +118,7 @@ func (r *recorder) copiedSender(name string) {
 				l := label{From: name, To: to, Number: numbers[to]}
 				labels = append(labels, l)
 				r.log(event{Actor: name, What: posted, Message: l})
-				_, _ = fmt.Fprintln(in, l.payload()) // its exit code tells of a failure
+				_, _ = fmt.Fprintln(in, payloadOf(l)) // its exit code tells of a failure
 			}
 		}
 		write(1)

@@ -110,7 +110,7 @@ func (r *recorder) crowd(name string, count int, timed bool) (served func()) {
 				messages.Go(func() {
 					l := r.next(from, i)
 					r.log(event{Actor: name, What: posted, Message: l})
-					sending, err := c.Send(ctx, r.id(l.To), []byte(l.payload()))
+					sending, err := c.Send(ctx, r.id(l.To), []byte(payloadOf(l)))
 					if err == nil {
 						_, err = sending.Delivered(ctx)
 					}

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternet/lanternet/tools/audit/judge"
 )
 
 // mailboxes are written to in turn by every sender. Nobody acknowledges the mail of "keeper".
@@ -192,7 +194,7 @@ func (u *users) reader(name string, m *machine) func(line []byte) {
 func (u *users) follow(name string, m *machine, flags ...string) {
 	take, log := u.reader(name, m), u.logFile("recv-"+name)
 	m.services = append(m.services, &service{name: name, retry: true, command: func() *exec.Cmd {
-		cmd := m.user(append([]string{"recv", mailboxOf(name), "--json"}, flags...)...)
+		cmd := m.user(append([]string{"recv", judge.MailboxOf(name), "--json"}, flags...)...)
 		cmd.Stdout, cmd.Stderr = &lines{take: take}, log
 		return cmd
 	}})
@@ -358,5 +360,6 @@ func (u *users) allHasArrived() bool {
 			events = append(events, event{At: e.At, Actor: "keeper", What: read, Message: e.Message})
 		}
 	}
-	return judge(events).unread == 0
+	failed := judge.Judge(events).Failed
+	return failed[judge.Kept]+failed[judge.NeverDropped] == 0
 }

@@ -250,7 +250,5 @@ func (w *world) finish() {
 			w.wrong(filepath.Base(name), "%s", found)
 		}
 	}
-	if v := w.judge(); w.promptness > 0 && v.longest > w.promptness {
-		w.Errorf("a receipt took %.1f s, and should take at most %v", v.longest.Seconds(), w.promptness)
-	}
+	w.judge(w.promptness)
 }

@@ -32,7 +32,7 @@ import (
 
 var (
 	// These check the promises on real processes. They are off because they take about 20 minutes and six cores. Turn them on, by `make record`,
-	// after any change of behaviour. No gain was measured, and the runs are in docs/audit.md and not in the journal.
+	// after any change of behaviour. No gain was measured, and the runs are in journal/audits.md.
 	enabled = flag.Bool("record", false, "also run the scenarios that take many minutes")
 	keep    = flag.String("keep", "", "keep each test's record and logs, and the disks of one that fails, under this `directory`")
 )

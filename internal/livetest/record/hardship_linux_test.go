@@ -95,7 +95,8 @@ func (r *recorder) believe(l label, cmd *exec.Cmd) (code int) {
 }
 
 func (r *recorder) send(l label, flags ...string) *exec.Cmd {
-	return r.command(r.program, append([]string{"send", l.To, l.payload(), "--as", l.From, "--timeout", "5s"}, flags...)...)
+	args := []string{"send", l.To, payloadOf(l), "--as", l.From, "--timeout", "5s"}
+	return r.command(r.program, append(args, flags...)...)
 }
 
 // resume waits until all that an identity has saved is delivered.
@@ -137,7 +138,7 @@ func (r *recorder) statelessSender(name string) {
 		l, c := r.next(name, i), must(client.Open(client.Config{Network: r.network, Secret: r.secret(name)}))
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		r.log(event{Actor: name, What: posted, Message: l})
-		sending, err := c.Send(ctx, r.id(l.To), []byte(l.payload()))
+		sending, err := c.Send(ctx, r.id(l.To), []byte(payloadOf(l)))
 		if err == nil {
 			_, err = sending.Delivered(ctx)
 		}
@@ -197,7 +198,7 @@ func (r *recorder) bulkSender(name, to string, count int) {
 	for i := range count {
 		l := label{From: name, To: to, Number: i + 1}
 		r.log(event{Actor: name, What: posted, Message: l})
-		if sending, err := c.Send(ctx, r.id(to), []byte(l.payload())); err == nil {
+		if sending, err := c.Send(ctx, r.id(to), []byte(payloadOf(l))); err == nil {
 			sendings[l] = sending
 		}
 	}

@@ -43,16 +43,16 @@ func serviceUsers(r *recorder) (senders, readers []role) {
 	}
 }
 
-func (l label) isFile() bool { return strings.HasPrefix(l.From, "files") && l.Number%2 == 1 }
+func isFile(l label) bool { return strings.HasPrefix(l.From, "files") && l.Number%2 == 1 }
 
-// file has two to eight messages' worth of bytes, in which a part that is out of place shows.
-func (l label) file() string {
+// fileOf has two to eight messages' worth of bytes, in which a part that is out of place shows.
+func fileOf(l label) string {
 	content := make([]byte, 70_000*(1+l.Number%7))
 	must(rand.NewChaCha8(sha256.Sum256([]byte(l.String()))).Read(content))
 	return l.String() + " " + string(content)
 }
 
-func (l label) key() string { return fmt.Sprint(l.To, "-", l.Number) }
+func keyOf(l label) string { return fmt.Sprint(l.To, "-", l.Number) }
 
 // services drives the users of gateways' batches, files and leases.
 type services struct {
@@ -110,7 +110,7 @@ type postAnswer struct {
 func (s *services) note(l label, answer postAnswer, wait int) {
 	e := event{Actor: l.From, What: wrong, Message: l, Detail: fmt.Sprintf("%v had the answer %+v", l, answer)}
 	switch {
-	case answer.Key != l.key():
+	case answer.Key != keyOf(l):
 	case answer.Status == http.StatusOK:
 		e.What = receipted
 		s.identify(l.From, l, answer.Receipt.ID)
@@ -123,7 +123,7 @@ func (s *services) note(l label, answer postAnswer, wait int) {
 func (s *services) postBatch(g *killedGateway, labels []label, wait int) {
 	var batch []map[string]string
 	for _, l := range labels {
-		batch = append(batch, map[string]string{"key": l.key(), "to": s.id(l.To).String(), "text": l.payload()})
+		batch = append(batch, map[string]string{"key": keyOf(l), "to": s.id(l.To).String(), "text": payloadOf(l)})
 	}
 	status, text := g.insist(http.MethodPost, fmt.Sprint("batches?wait=", wait), "", string(must(json.Marshal(batch))))
 	var answers []postAnswer
@@ -139,10 +139,10 @@ func (s *services) postBatch(g *killedGateway, labels []label, wait int) {
 func (s *services) postFiles(g *killedGateway, labels []label, wait int) {
 	for _, l := range labels {
 		path := fmt.Sprintf("messages?wait=%d&to=%v", wait, s.id(l.To))
-		if l.isFile() {
+		if isFile(l) {
 			path += "&name=invoice.bin"
 		}
-		status, text := g.insist(http.MethodPost, path, l.key(), l.payload())
+		status, text := g.insist(http.MethodPost, path, keyOf(l), payloadOf(l))
 		answer := postAnswer{Status: status}
 		if json.Unmarshal([]byte(text), &answer) != nil {
 			answer.Error = text
@@ -176,7 +176,7 @@ func (s *services) send(name string, size int, post func(g *killedGateway, label
 
 // checkReceiptFile demands a file that proves the message, with a stamp from between its posting and now.
 func (s *services) checkReceiptFile(g *killedGateway, l label, postedAt time.Time) {
-	status, text := g.insist(http.MethodGet, "messages/"+l.key()+"/receipt", "", "")
+	status, text := g.insist(http.MethodGet, "messages/"+keyOf(l)+"/receipt", "", "")
 	if status != http.StatusOK {
 		s.wrong(g.name, "the receipt file of %v had the answer %d %.300s", l, status, text)
 		return
@@ -241,7 +241,7 @@ func (s *services) judgeLease(g *killedGateway, last loan, l label, got letter) 
 	switch {
 	case l != last.message && last.status == http.StatusNotFound:
 		s.wrong(g.name, "%v was lent, though %v had not been taken", l, last.message)
-	case l != last.message || string(got.Payload) != l.payload():
+	case l != last.message || string(got.Payload) != payloadOf(l):
 		s.takeLetter(g.name, got)
 	case g.starts.Load() != last.starts:
 	case last.status == http.StatusNoContent:

@@ -158,7 +158,7 @@ func recordIn(f *fleet, cast func(*recorder) (senders, readers []role), script f
 			}
 		}
 		r.survey()
-		r.judge()
+		r.judge(0)
 	}()
 	time.Sleep(5 * time.Second)
 	script(r)
