@@ -134,6 +134,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Tests that failed by chance](failures-by-chance.md)
 - [The promises at aae01a19](promises-at-aae01a19.md)
 - [The checks of the promises, run by run](audits.md)
+- [One checker for all runs on real processes](one-checker.md), and [the promises with their bugs](promises-and-their-bugs.md)
 - [The promises on separate machines](separate-machines.md)
 - [What changed between the first version and aae01a19](changes-until-aae01a19.md)
 - [Input that was silently misread](mistakes-in-input.md)

@@ -1,6 +1,31 @@
 # The checks of the promises, run by run
 
-[docs/audit.md](../docs/audit.md) describes the checkers.
+[docs/promises.md](../docs/promises.md) says how to make these runs.
+
+## What `make audit` checked
+
+The runs below name its checks by these numbers, which it printed until [the judges became one](one-checker.md). Its 0 is that no host or planned message is missing.
+
+1. P1. Honest nodes accept only valid links, certified by a quorum, and trust only keys to which such links lead.
+2. P1. A receipt is a quorum's, of the recipient's section, for exactly the message that was sent.
+3. P1. So is an acceptance, of the sender's section.
+4. P1. A receipt's key is live, and not one that its receiver knows to be past its grace.
+5. P1. A recipient reads only what the sender signed for it, unaltered.
+6. P2. No two honest nodes accept different successors of a key, even when an old quorum offers one. No two keys of one generation share an address.
+7. P2. A fork is reported, with evidence that anyone can check. (The record shows that some honest node has it, not that all do.)
+8. P3. What was delivered can be read, also by a recipient that was offline through every crash, handover, split and merge.
+9. P3. It is read once, whatever was sent again.
+10. P3. It is read in order, for each sender and recipient. (Each pair has one stream here.)
+11. P4. What was accepted is never dropped.
+12. P4. Every message gets its receipt, so a fake branch does not freeze the real one, and a hostile third cannot stop mail.
+13. P4. No message waits for over 30 s without an outage on its way: in its sender's section, its recipient's, or one that may relay between them.
+14. P5. A sender that holds a section's key is sent no older link.
+
+Its 40 is that a roster never falls under `min_seats`, nor that of a network's only section under four. 1 includes that only a section which has asked may yield, and only one which has accepted may absorb.
+
+The record takes some things on trust. The seeded keys are given, and not derived from a network file. An outage excuses only the messages on whose way it stopped a section,
+on the lab's word; one that was announced, or that struck an anchor, excuses every message. The record holds what the client yields, so a bad answer that the client threw away leaves no trace.
+On several hosts it lacks the keys that nodes trusted at the end, and applications there share their tables of keys, so 1 and 14 ask less.
 
 ## Checking the promises
 

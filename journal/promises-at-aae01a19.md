@@ -13,7 +13,7 @@ Each line has the promise, how to check it (**R** a record of real processes, **
 | **Unchecked** | 1 | Nothing that was run for this list shows it. |
 
 "Outsider" is `make outsider` and "Record" is `make record`, each followed by what to give as `ONLY` if only some of its runs bear on the promise. "Audit" is `make audit`, with the numbers of its checks.
-[audit.md](../docs/audit.md#checking-the-promises) says how to repeat them, and gives every run. None had more than about 120 nodes, or lasted over a quarter of an hour.
+[audits.md](audits.md#checking-the-promises) gives every run. None had more than about 120 nodes, or lasted over a quarter of an hour.
 
 ## 1. The promises
 
