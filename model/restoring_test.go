@@ -137,7 +137,7 @@ type requests struct {
 	Betrayed bool
 }
 
-// qualming models how internal/protocol/membership/qualms.go ends.
+// qualming models how internal/protocol/recovery/votecheck.go ends.
 type qualming struct{ flaw }
 
 const signsAfterSeal = "a member signs mail after its seal"

@@ -24,7 +24,7 @@ const (
 	sureAgain
 )
 
-// spares is the rule of internal/protocol/membership/qualms.go for the agreement.
+// spares is the rule of internal/protocol/recovery/votecheck.go for the agreement.
 func (f flaw) spares(seats quorum.Seats, secondUnsure bool) bool {
 	all := seats
 	if secondUnsure {

@@ -19,7 +19,7 @@ import (
 
 // The later release keeps a node's standing under a new name, so without the migration it would lose its seat.
 const (
-	laterMembership = `package membership
+	laterTerm = `package term
 func init() { standingKey = append(standingKey, '2') }`
 	laterStore = `package store
 import "github.com/lanternet/lanternet/internal/protocol/kv"
@@ -47,9 +47,9 @@ func (l *live) buildLater() (program string) {
 		overlay(path, regexp.MustCompile(`const Version = \d+`).ReplaceAllString(string(source), fmt.Sprint("const Version = ", version)))
 	}
 	raise("../wire/wire.go", wire.Version+1)
-	raise("../store/migrate.go", store.Version+1)
-	overlay("../membership/later.go", laterMembership)
-	overlay("../store/later.go", laterStore)
+	raise("../daemon/store/migrate.go", store.Version+1)
+	overlay("../protocol/term/later.go", laterTerm)
+	overlay("../daemon/store/later.go", laterStore)
 	file, err := json.Marshal(map[string]any{"Replace": replace})
 	l.check(errors.Join(err, os.WriteFile(filepath.Join(dir, "overlay.json"), file, 0o600)))
 	program = filepath.Join(dir, "lanternet")

@@ -6,9 +6,9 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -146,7 +146,7 @@ func (e *equivocator) say(to chain.Contact, message peer.Message) peer.Message {
 // lead sends one side a proposal that is as valid as the real one, and a
 // millisecond younger. The node's other votes are kept back, to be mirrored.
 func (e *equivocator) lead(to chain.Contact, b *peer.Ballot) peer.Message {
-	var proposal membership.Proposal
+	var proposal successor.Proposal
 	if b.Message.Prevote == nil {
 		return b
 	}

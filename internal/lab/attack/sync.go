@@ -6,9 +6,9 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -147,7 +147,7 @@ func (l *liar) mislead(message *peer.Ballot) {
 		return
 	}
 	if !bytes.Equal(b.Message.Value, l.honest) {
-		var p membership.Proposal
+		var p successor.Proposal
 		if wire.Decode(bytes.Clone(b.Message.Value), &p) != nil {
 			return
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -15,7 +15,7 @@ import (
 type tamperer struct {
 	*agent
 	// alter reports whether it found anything to alter.
-	alter func(parent chain.Trusted, p *membership.Proposal) bool
+	alter func(parent chain.Trusted, p *successor.Proposal) bool
 	// The last proposal, as its node made it and as it went out.
 	honest, altered []byte
 }
@@ -33,7 +33,7 @@ func (t *tamperer) say(_ chain.Contact, message peer.Message) peer.Message {
 		return message
 	}
 	if !bytes.Equal(b.Message.Value, t.honest) {
-		var p membership.Proposal
+		var p successor.Proposal
 		if wire.Decode(bytes.Clone(b.Message.Value), &p) != nil || !t.alter(parent, &p) {
 			return message
 		}
@@ -45,7 +45,7 @@ func (t *tamperer) say(_ chain.Contact, message peer.Message) peer.Message {
 }
 
 // redate puts a key's birth nearly as far ahead or back as the members will allow.
-func (a *agent) redate(parent chain.Trusted, p *membership.Proposal) bool {
+func (a *agent) redate(parent chain.Trusted, p *successor.Proposal) bool {
 	shift := a.net.Params.Skew * time.Duration(4+a.random.IntN(6)) / 10
 	if a.oneIn(3) {
 		shift = -shift
@@ -59,7 +59,7 @@ func (a *agent) redate(parent chain.Trusted, p *membership.Proposal) bool {
 }
 
 // readdress has newcomers listed at the attacker's own endpoints.
-func (a *agent) readdress(_ chain.Trusted, p *membership.Proposal) bool {
+func (a *agent) readdress(_ chain.Trusted, p *successor.Proposal) bool {
 	for i := range p.Joins {
 		a.count("joins rewritten")
 		contact := &p.Joins[i].Contact

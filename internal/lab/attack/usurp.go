@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -28,7 +28,7 @@ func (u *usurper) say(_ chain.Contact, message peer.Message) peer.Message {
 	if !ok {
 		return message
 	}
-	var honest membership.Proposal
+	var honest successor.Proposal
 	if wire.Decode(bytes.Clone(b.Message.Value), &honest) == nil && u.key != b.Key {
 		u.count("leads taken")
 		u.key, u.value = b.Key, u.grind(key, &honest)
@@ -65,7 +65,7 @@ func (a *agent) leads(key chain.Trusted, round uint32) bool {
 	return key.Roster[a.ballots(key.Ref, key.Roster).Leader(round)] == a.self.Key
 }
 
-func (u *usurper) grind(key chain.Trusted, honest *membership.Proposal) []byte {
+func (u *usurper) grind(key chain.Trusted, honest *successor.Proposal) []byte {
 	statement := chain.Statement{Parent: key.Ref.ID, Kind: chain.Renew, Birth: chain.Millis(u.now), Roots: [2]quorum.Hash{honest.State}}
 	if statement.Birth.Before(key.Birth) {
 		statement.Birth = key.Birth
@@ -77,7 +77,7 @@ func (u *usurper) grind(key chain.Trusted, honest *membership.Proposal) []byte {
 		}
 		statement.Birth = statement.Birth.Add(time.Millisecond)
 	}
-	return wire.Encode(&membership.Proposal{
+	return wire.Encode(&successor.Proposal{
 		Kind: chain.Renew, Birth: statement.Birth, Readies: honest.Readies, State: honest.State, Reports: honest.Reports, Roots: statement.Roots,
 	})
 }

@@ -31,31 +31,31 @@ func collapseBugs() []mutant {
 		"!o.Rounds.MayProbe() || ", "",
 		inPackage("protocol/core", "EachFillAWindow"), "by itself",
 	}, {
-		"collapse: a handover timed by a follower's lag", "internal/protocol/membership/successor.go",
-		"return m.env.Timeout() - load.Timeout(0)", "return 0",
+		"collapse: a handover timed by a follower's lag", "internal/protocol/env/slack.go",
+		"return e.Timeout() - load.Timeout(0)", "return 0 * load.Timeout(0)",
 		inPackage("protocol/core", "AHandoverEndsThough"), "the handover took",
 	}, {
-		"collapse: offers of all mail after a split", "internal/protocol/membership/bequest.go",
-		"return !slices.Contains(m.Held, key)", "return true",
+		"collapse: offers of all mail after a split", "internal/protocol/handoff/giver.go",
+		"return !slices.Contains(g.standing.Held, key)", "return true",
 		inPackage("protocol/core", "AnOrdinarySplitOffersNoMail"), "offers of mail",
 	}, {
-		"collapse: a notice of leaving each second", "internal/protocol/membership/leave.go",
-		"notices.Due(m.env.Now, m.env.Timeout(), m.tickEvery())", "notices.Due(m.env.Now, 0, 0)",
+		"collapse: a notice of leaving each second", "internal/protocol/roster/leaver.go",
+		"notices.Due(l.env.Now, l.env.Timeout(), term.Tick(l.env))", "notices.Due(l.env.Now, 0, 0)",
 		inPackage("protocol/core", "ALateHandoverIsAskedFor"), "notices in a minute",
 	}, {
-		"collapse: reports from each to each", "internal/protocol/membership/closing.go",
+		"collapse: reports from each to each", "internal/protocol/handover/sealer.go",
 		" && !c.SealOnly", "",
 		inPackage("protocol/core", "StrainedMembersReportOnly"), "were sent reports",
 	}, {
-		"collapse: a reserve that copies at full speed", "internal/protocol/membership/reserve.go",
-		"Background = !t.member", "Background = false",
+		"collapse: a reserve that copies at full speed", "internal/protocol/membership/lifecycle.go",
+		"Background = !t.Member", "Background = false",
 		inPackage("protocol/core", "AStrainedReserveRests"), "at once",
 	}, {
-		"collapse: a handover that allows nothing for slow disks", "internal/protocol/membership/successor.go",
-		" + m.diskWait(t)", "",
+		"collapse: a handover that allows nothing for slow disks", "internal/protocol/handover/timeouts.go",
+		" + o.diskWait()", "",
 		inPackage("lab/sim", "SlowDisksLengthen"), "no successor",
 	}, {
-		"collapse: a handover timed by a member's own disk", "internal/protocol/membership/successor.go",
+		"collapse: a handover timed by a member's own disk", "internal/protocol/handover/timeouts.go",
 		"waits[len(waits)-t.Roster.Witnesses()]", "0",
 		inPackage("lab/sim", "SlowDisksLengthen"), "no successor",
 	}, {

@@ -50,8 +50,8 @@ func firstContact() []mutant {
 		"\tt.Anchor.patrol()\n", "",
 		simulated("TestAnAnchorKeeps"), "its key of section",
 	}, {
-		"base: leavers that take the ancestry with them", "internal/protocol/membership/leave.go",
-		" && m.trust.Needed()", " && false",
+		"base: leavers that take the ancestry with them", "internal/protocol/roster/leaver.go",
+		" && l.trust.Needed()", " && false",
 		simulated("TestLeaversStay"), "lacks the ancestry",
 	}, {
 		"base: any section's table", base,

@@ -64,8 +64,8 @@ func floodMutants() []mutant {
 		"case o.Space.DiskFull:", "case false:",
 		machines("WhoseDisksAreFull"), "out of the full section",
 	}, {
-		"disks: a closing state that does not fit", "internal/protocol/membership/closing.go",
-		"r.overfills && int(round)", "false && int(round)",
+		"disks: a closing state that does not fit", "internal/protocol/handover/reviewer.go",
+		"x.overfills && int(", "false && int(",
 		machines("FellowsDisks"), "an honest member is allowed",
 	}, {
 		"disks: a sweep takes a loose body that its box holds", "internal/protocol/stream/version.go",

@@ -13,7 +13,7 @@ func lapsedMutants() []mutant {
 		"return count >= s.Roster.Witnesses()", "return count >= 1",
 		voting, "it votes: true",
 	}, {
-		"lapsed: counting one report twice", "internal/protocol/membership/proposal.go",
+		"lapsed: counting one report twice", "internal/protocol/successor/proposal.go",
 		"if seats.Has(r.Seat) {", "if false {",
 		voting, "it votes: true",
 	}, {
@@ -125,8 +125,8 @@ func lapsedMutants() []mutant {
 		"r.offered, r.orphans(), ", "r.offered, ",
 		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}, {
-		"reclaim: dropping the other half's mail unasked", "internal/protocol/membership/leave.go",
-		" || keep == t.Prefix && m.bequeath()", "",
+		"reclaim: dropping the other half's mail unasked", "internal/protocol/handoff/sweeper.go",
+		"!hosting && s.giver.Offer()", "false",
 		machines("TestAMemberHandsMailThatTheRootLacks"), "0 nodes of the recipient's half",
 	}, {
 		"reclaim: passing over accepted mail", "internal/protocol/repair/want.go",
@@ -137,16 +137,17 @@ func lapsedMutants() []mutant {
 		"m.Position.Number == 0 || ", "m.Position.Number == 0 || m.Position.Number > e.Released.Number || ",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is member",
 	}, {
-		"reclaim: a founding reserve offers its mail", "internal/protocol/membership/bequest.go",
-		"return key.Roster.Has(m.env.Self.Key)", "return key.Roster.Has(m.env.Self.Key) || slices.Contains(m.Held, ref)",
+		"reclaim: a founding reserve offers its mail", "internal/protocol/handoff/giver.go",
+		"return key.Roster.Has(g.env.Self.Key)",
+		"return key.Roster.Has(g.env.Self.Key) || slices.Contains(g.standing.Held, ref)",
 		machines("TestAFoundingReserve"), "members that ignore it",
 	}, {
 		"reclaim: all or nothing of a forked stream", "internal/protocol/repair/orphans.go",
 		"r.takePart(c, w)", "",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is knocking",
 	}, {
-		"reclaim: leaving with mail that the root lacks", "internal/protocol/membership/leave.go",
-		"case m.leaving && over && len(m.successors()) > 0:", "case false:",
+		"reclaim: leaving with mail that the root lacks", "internal/protocol/roster/leaver.go",
+		"case l.giver.Owes():", "case false:",
 		machines("TestAMemberThatLeavesHandsOn"), "the holder is left",
 	}, {
 		"hearsay: in place of a chain that the member has signed for", "internal/protocol/repair/disputes.go",

@@ -33,8 +33,8 @@ func moves() []mutant {
 		"ours != nil && move.Listed.Key != d.env.Self.Key", "ours != nil && false",
 		simulated("TestManyMoveAtOnce/one_more"), "looks for",
 	}, {
-		"move: a handover lists nobody anew", "internal/protocol/membership/proposal.go",
-		"		p.relist(next.Members)\n", "",
+		"move: a handover lists nobody anew", "internal/protocol/successor/proposal.go",
+		"\t\tp.relist(next.Members)\n", "",
 		replays, "still holds a move",
 	}, {
 		"move: a distant section ignores them", "internal/protocol/trust/censuses.go",

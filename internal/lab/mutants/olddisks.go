@@ -2,13 +2,12 @@ package main
 
 // oldDiskMutants each break one rule for members that come back with old or empty disks.
 func oldDiskMutants() []mutant {
-	const doubt, marks = "internal/protocol/membership/doubt.go", "internal/protocol/membership/marks.go"
 	return []mutant{{
-		"members that have restarted vouch for each other", doubt,
+		"members that have restarted vouch for each other", "internal/protocol/recovery/catchup.go",
 		"min(hostile+unsure, minority)", "min(hostile+0*unsure, minority)",
 		machines("TestAFreshSnapshotIsNotReported/nine"), "reports a state without",
 	}, {
-		"a member that has restarted counts no hostile third", doubt,
+		"a member that has restarted counts no hostile third", "internal/protocol/recovery/catchup.go",
 		"min(hostile+unsure, minority)", "min(0*hostile+unsure, minority)",
 		machines("TestAFreshSnapshotIsNotReported/a_hostile"), "reports a state without",
 	}, {
@@ -16,19 +15,19 @@ func oldDiskMutants() []mutant {
 		"Intact: config.Intact,", "Intact: true,",
 		machines("TestFoundersThatStartAfresh"), "completes a drain",
 	}, {
-		"a member that is alone believes a store from under an earlier key", "internal/protocol/membership/term.go",
-		"!m.innocent && m.attainment.outgrown(t, decided)", "decided == nil",
+		"a member that is alone believes a store from under an earlier key", "internal/protocol/recovery/recovery.go",
+		"!r.Disk.fresh && r.attainment.outgrown(r.term, decided)", "decided == nil",
 		machines("TestAFounderWithAStoreFromWhenItWasAlone"), "a network of its own",
 	}, {
-		"only a member that is alone doubts a store from under an earlier key", "internal/protocol/membership/alone.go",
+		"only a member that is alone doubts a store from under an earlier key", "internal/protocol/recovery/attainment.go",
 		"len(t.Roster) < max(a.minSeats, 2)", "len(t.Roster) < 2",
 		machines("TestAStoreFromWhenTheNetworkHadTwoMembers"), "a network of their own",
 	}, {
-		"a member that has missed the seal goes on without it", "internal/protocol/membership/successor.go",
-		"!decided && t.agreement.Polka()", "false",
+		"a member that has missed the seal goes on without it", "internal/protocol/handover/handover.go",
+		"!decided && t.Agreement.Polka()", "false",
 		machines("TestAMemberThatMissedTheSeal"), "it is still sealed",
 	}, {
-		"a leaver takes any node's word that it is not listed", "internal/protocol/membership/search.go",
+		"a leaver takes any node's word that it is not listed", "internal/protocol/roster/search.go",
 		"s.confirmation.holds(own.Trusted) && ", "",
 		machines("TestAWipedMemberDoesNotLeaveOnTheWordOfAnother"), "has its seat",
 	}, {
@@ -44,48 +43,48 @@ func oldDiskMutants() []mutant {
 		"f.former, f.leaving = nil, 0;", "f.leaving = 0;",
 		machines("TestAVoterSignsNoEarlierRound"), "a round from before",
 	}, {
-		"fence: a member that restarts keeps its first token", doubt,
-		"		m.repair.Fence()\n", "",
+		"fence: a member that restarts keeps its first token", "internal/protocol/recovery/catchup.go",
+		"\t\tc.repair.Fence()\n", "",
 		machines("TestAVoterSignsNoEarlierRound"), "a round from before",
 	}, {
 		"fence: tokens are not signed", "internal/protocol/peer/streams.go",
 		"if len(m.Tokens) > 0 {", "if false {",
 		machines("TestVotesUnderDifferentTokens"), "count together",
 	}, {
-		"qualms: a member that may have sealed signs mail", "internal/protocol/membership/term.go",
-		"!m.current || t.qualms != nil", "!m.current",
+		"qualms: a member that may have sealed signs mail", "internal/protocol/membership/lifecycle.go",
+		"!r.Disk.Current() || r.VoteCheck.Pending()", "!r.Disk.Current()",
 		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
 	}, {
-		"qualms: a member that may have voted votes at once", "internal/protocol/membership/term.go",
-		"m.Forgot || t.qualms != nil", "m.Forgot",
+		"qualms: a member that may have voted votes at once", "internal/protocol/handover/handover.go",
+		"s.RolledBack || check.Pending()", "s.RolledBack",
 		machines("TestABallotThatOnlyLiarsHold"), "two values in one round",
 	}, {
 		"qualms: a member does without one too many", "quorum/quorum.go",
 		"r.Quorum() - 1 -", "r.Quorum() -",
 		machines("TestASealThatOnlyLiarsKnowOf"), "its report does not cover",
 	}, {
-		"qualms: a member asks for a seal that it cannot vote under", "internal/protocol/membership/closing.go",
-		"!m.mayRequest(t)", "false",
+		"qualms: a member asks for a seal that it cannot vote under", "internal/protocol/handover/preparer.go",
+		"p.recovery.VoteCheck.PrepareToRequest()", "true",
 		machines("TestNoKeyIsSealedForAHandover"), "that is sealed",
 	}, {
-		"qualms: a ballot's word that its sender is unsure is ignored", "internal/protocol/membership/successor.go",
+		"qualms: a ballot's word that its sender is unsure is ignored", "internal/protocol/handover/receive.go",
 		"if b.Unsure {", "if false {",
 		machines("TestABallotThatSaysUnsure"), "votes for a value: true",
 	}, {
-		"qualms: a member that is sure has forgotten no round", "internal/protocol/membership/qualms.go",
+		"qualms: a member that is sure has forgotten no round", "internal/protocol/recovery/votecheck.go",
 		"lapsedRound = 1", "lapsedRound = 0",
 		machines("TestABallotThatSaysUnsure"), "helped it to reach",
 	}, {
-		"qualms: they end whatever the rounds", "internal/protocol/membership/qualms.go",
+		"qualms: they end whatever the rounds", "internal/protocol/recovery/votecheck.go",
 		" && c.Round == 0", "",
 		machines("TestQualmsLastIfAQuorum"), "sure of its rounds",
 	}, {
-		"a member that has come back stays given up", "internal/protocol/membership/closing.go",
-		"f != nil && f.heard.IsZero()", "f != nil",
+		"a member that has come back stays given up", "internal/protocol/handover/reviewer.go",
+		"watched && heard.IsZero()", "watched && (heard.IsZero() || true)",
 		machines("TestAMemberThatHasComeBackIsNoLongerGivenUp"), "members hold the message",
 	}, {
-		"one member's word excuses another from being waited for", doubt,
-		"words[seat] >= t.Roster.Witnesses()", "words[seat] > 0",
+		"one member's word excuses another from being waited for", "internal/protocol/recovery/disk.go",
+		"words[seat] >= d.term.Roster.Witnesses()", "words[seat] > 0",
 		machines("TestAHostileThirdCannotExcuse"), "and waits for",
 	}, {
 		"an operator's word is passed on to those that start later", "internal/protocol/repair/survey.go",
@@ -104,8 +103,8 @@ func oldDiskMutants() []mutant {
 		"!s.env.Net.Knows(t.Under)", "false",
 		inPackage("protocol/admission", "TestAnAnchorWithAnOldNetworkFile"), "slot that is taken",
 	}, {
-		"a quorum of empty disks counts as a minority", doubt,
-		"minority), forgetful)", "minority), 0*forgetful)",
+		"a quorum of empty disks counts as a minority", "internal/protocol/recovery/catchup.go",
+		"minority), d.rolledBack.Len())", "minority), 0)",
 		machines("TestAQuorumOfEmptyDisksWaits"), "and waits for",
 	}, {
 		"an unsure member signs toward a receipt", "internal/protocol/round/voter.go",
@@ -140,56 +139,56 @@ func oldDiskMutants() []mutant {
 		"mine.recall(*a); joint != nil", "mine.recall(*a); false",
 		machines("TestAMemberThatChangesItsPads"), "were not joint",
 	}, {
-		"a member that has caught up under a decided key says that it is sure", doubt,
-		"Unsure: !m.innocent && !m.current || t.qualms != nil,", "Unsure: !m.innocent && !m.current && !t.synced(),",
+		"a member that has caught up under a decided key says that it is sure", "internal/protocol/recovery/recovery.go",
+		"Unsure: !r.Disk.Verified() || r.VoteCheck.Pending(),", "Unsure: !r.Disk.Verified() && !t.Synced(),",
 		machines("TestAMemberThatMayHaveSignedUnderTheNextKey"), "is catching-up", // the second takes the key for the newest, and has only qualms
 	}, {
-		"a member that has caught up under a decided key serves", "internal/protocol/membership/term.go",
-		"m.atlas.Activate(); !m.current || t.qualms != nil", "m.atlas.Activate(); false",
+		"a member that has caught up under a decided key serves", "internal/protocol/membership/lifecycle.go",
+		"!r.Disk.Current() || r.VoteCheck.Pending()", "false",
 		machines("TestAMemberThatMayHaveSealed"), "completes a drain",
 	}, {
-		"promises without marks", marks,
-		"m.fellows[to.Key] != nil &&", "false &&",
+		"promises without marks", "internal/protocol/recovery/counters.go",
+		"c.peers[to.Key] != nil &&", "false &&",
 		machines("TestASnapshotFromJustBeforeAVoteIsDetected"), "signed two messages",
 	}, {
-		"probes without marks", "internal/protocol/membership/watch.go",
-		"m.synced != nil {", "false {",
+		"probes without marks", "internal/protocol/recovery/counters.go",
+		"c.synced != nil {", "false {",
 		machines("TestAMembersProbesGiveAway"), "has not found out",
 	}, {
-		"a member that has forgotten signs mail", "internal/protocol/membership/term.go",
+		"a member that has forgotten signs mail", "internal/protocol/membership/lifecycle.go",
 		"m.atlas.Seal() // it only helps", "m.atlas.Activate() // it only helps",
 		machines("TestAMemberThatComesBackSignsNoMailUnder"), "its report does not cover",
 	}, {
-		"a member that has forgotten reports without hearing all", "internal/protocol/membership/forget.go",
-		"!m.Forgot || t.inquest.Complete() {", "true {",
+		"a member that has forgotten reports without hearing all", "internal/protocol/recovery/rollback.go",
+		"!r.standing.RolledBack || r.survey.Complete() {", "true {",
 		machines("TestAMemberThatHasForgottenReports"), "has reported",
 	}, {
-		"a member that has forgotten votes for values at once", "internal/protocol/membership/term.go",
-		"		t.agreement.Beware()\n", "",
+		"a member that has forgotten votes for values at once", "internal/protocol/handover/handover.go",
+		"\t\tt.Agreement.Beware()\n", "",
 		machines("TestAMemberThatHasForgottenCastsNo"), "has voted",
 	}, {
 		"a member that has forgotten takes no lock", "internal/protocol/agreement/wary.go",
 		"nil, a.own.Proof, true", "nil, nil, true",
 		suite{pkg: "./internal/protocol/agreement", tests: "TestAWaryMember"}, failure,
 	}, {
-		"an evicted member moves on without handing its mail back", "internal/protocol/membership/join.go",
-		"if m.bequeath() {", "if false {",
+		"an evicted member moves on without handing its mail back", "internal/protocol/roster/joiner.go",
+		"j.giver.Offer()", "false",
 		machines("TestAnEvictedMemberKeepsMailThatOnlyItHolds"), "nodes hold the message",
 	}, {
-		"a wiped member ignores its fellows' probes", "internal/protocol/membership/leave.go",
-		"	m.calledBack(from, hello)\n", "",
+		"a wiped member ignores its fellows' probes", "internal/protocol/membership/receive.go",
+		"\tm.recall.Hello(from, hello)\n", "",
 		machines("TestASectionGoesOnWhenAMinorityComesBackWithEmptyDisks"), "mail gets no receipt",
 	}, {
 		"a wiped member ignores the address that it has kept", "internal/protocol/core/core.go",
 		"Place: config.Place,", "",
 		machines("TestAWipedMemberGoesBackToItsSeat"), "its_store_is_deleted",
 	}, {
-		"a member that has forgotten takes any decision for a new one", "internal/protocol/membership/forget.go",
-		"return slices.Contains(r.Recent, m.token())", "return r.Node == m.env.Self.Key",
+		"a member that has forgotten takes any decision for a new one", "internal/protocol/recovery/rollback.go",
+		"return slices.Contains(ready.Recent, r.counters.Incarnation())", "return ready.Node == r.env.Self.Key",
 		machines("TestAnOldDiskTakesNoKeyForNew"), "which follows",
 	}, {
-		"a node disowns a seat that its disk has held", doubt,
-		" || m.Roamed ||", " ||",
+		"a node disowns a seat that its disk has held", "internal/protocol/recovery/recovery.go",
+		" || s.Roamed ||", " ||",
 		machines("TestANodeDisownsNoSeat"), "a seat that it has held",
 	}, {
 		"an anchor that has restarted copies all but one of the others", "internal/protocol/admission/register.go",
@@ -200,24 +199,24 @@ func oldDiskMutants() []mutant {
 		"len(d.keepers) >= s.env.Net.Latest().Threshold", "len(d.keepers) > 0",
 		inPackage("protocol/admission", "TestOfTwoCertificates"), "have been drawn",
 	}, {
-		"a stray goes back without giving notice", doubt,
-		" || m.awaitsRelease() {", " {",
+		"a stray goes back without giving notice", "internal/protocol/roster/recall.go",
+		" || r.awaitRelease();", ";",
 		machines("TestAStrayThatIsCalledBack"), "mail gets no receipt",
 	}, {
-		"a member is not called back until its heirs have its mail", doubt,
-		"if going || ", "if going || !m.watching() && len(m.successors()) > 0 || ",
+		"a member is not called back until its heirs have its mail", "internal/protocol/roster/recall.go",
+		"if r.leaver.committed() || ", "if r.leaver.committed() || !s.Listed() && r.leaver.giver.Owes() || ",
 		machines("TestMembersWithStoresFromAnotherAddress"), "is not back",
 	}, {
-		"a member that is called back drops the mail from its other seat", "internal/protocol/membership/bequest.go",
-		" && m.hasDrawn() ||", " ||",
+		"a member that is called back drops the mail from its other seat", "internal/protocol/handoff/giver.go",
+		" && s.HasDrawn() ||", " ||",
 		machines("TestMembersThatAreCalledBackHandOn"), "0 nodes of the recipient's section",
 	}, {
-		"no member goes back to a key that has expired", doubt,
-		"key.Roster.Has(from)\n", "key.Roster.Has(from) && m.atlas.Live(key.Key)\n",
+		"no member goes back to a key that has expired", "internal/protocol/roster/recall.go",
+		"key.Roster.Has(from)\n", "key.Roster.Has(from) && r.atlas.Live(key.Key)\n",
 		machines("TestWipedMembersGoBackToAKeyThatHasExpired"), "is not back",
 	}, {
-		"any expired key calls a member away", doubt,
-		"m.awaitsSuccessor(key) || ", "",
+		"any expired key calls a member away", "internal/protocol/roster/recall.go",
+		"r.awaitSuccessor(key) || ", "",
 		machines("TestAnExpiredKeyThatHasASuccessor"), "lured away",
 	}, {
 		"a stray that is wiped again is not called back", "internal/protocol/membership/membership.go",

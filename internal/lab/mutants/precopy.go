@@ -16,16 +16,16 @@ func precopyMutants() []mutant {
 		" || !r.follows()", "",
 		following, "holds mail: true",
 	}, {
-		"reserves: all copy the snapshot", "internal/protocol/membership/leader.go",
+		"reserves: all copy the snapshot", "internal/protocol/handover/drafter.go",
 		"return nodes[:seats], nodes[seats:]", "return nodes, nil",
 		following, "before the link",
 	}, {
-		"reserves: none copies the snapshot", "internal/protocol/membership/leader.go",
-		" + len(m.silent()) + len(m.leaves)", "",
+		"reserves: none copies the snapshot", "internal/protocol/handover/drafter.go",
+		" + len(silent) + len(d.roster.Leaves())", "",
 		following, "before the link",
 	}, {
-		"pre-copy: asking to close without waiting for the others", "internal/protocol/membership/closing.go",
-		" || t.precopy.Holding();", ";",
+		"pre-copy: asking to close without waiting for the others", "internal/protocol/handover/preparer.go",
+		" || t.Precopy.Holding();", ";",
 		waiting, "asks to close while another lacks",
 	}, {
 		"pre-copy: being near whatever one holds", precopy,
@@ -88,7 +88,7 @@ func precopyMutants() []mutant {
 		"if p.Hurried {", "if false {",
 		suite{pkg: "./internal/lab/sim", tests: "TestALiarInTheSibling"}, "the pause was",
 	}, {
-		"pre-copy: all fetch a large closing state from the leader", "internal/protocol/membership/closing.go",
+		"pre-copy: all fetch a large closing state from the leader", "internal/protocol/handover/receive.go",
 		"if p.Large && ", "if false && ",
 		pausing, "late: the pause",
 	}, {
@@ -116,7 +116,7 @@ func precopyMutants() []mutant {
 		" || weight > t.share() && t.Reserve(weight)", "",
 		machines("TestAcceptedMailIsTakenOverWhile"), "0 of 2 accepted",
 	}, {
-		"pre-copy: it counts against a member that it was kept waiting", "internal/protocol/membership/rollcall.go",
+		"pre-copy: it counts against a member that it was kept waiting", "internal/protocol/roster/rollcall.go",
 		"known && warned", "known && (warned || true)",
 		machines("TestOneMemberCannotHaveAnHonestOneEvicted"), "has lost its seat",
 	}, {

@@ -56,16 +56,16 @@ func quarantineMutants() []mutant {
 		"o.hosts.resends.Charge(o.Env.Now, payer, 1)", "",
 		machines("TestMailThatIsHandedBackIsChecked"), "it has opened",
 	}, {
-		"orphans: a reserve offers its own section nothing", "internal/protocol/membership/bequest.go",
-		" && head.Roster.Has(m.env.Self.Key)\n", "\n",
+		"orphans: a reserve offers its own section nothing", "internal/protocol/handoff/giver.go",
+		" && head.Roster.Has(g.env.Self.Key)\n", "\n",
 		machines("TestAMemberThatBecomesAReserve"), "0 members hold the mail",
 	}, {
 		"orphans: a merge overwrites the other half's mail", "internal/protocol/repair/want.go",
 		"if live.Attestation != nil {", "if false {",
 		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
 	}, {
-		"orphans: only the last key's mail is offered", "internal/protocol/membership/bequest.go",
-		"append(slices.Clone(m.Held), m.Adopted)", "[]chain.Ref{m.Adopted}",
+		"orphans: only the last key's mail is offered", "internal/protocol/handoff/giver.go",
+		"append(slices.Clone(s.Held), s.Adopted)", "[]chain.Ref{s.Adopted}",
 		machines("TestAMemberKeepsTheOtherHalfsMail"), "0 members hold the mail",
 	}, {
 		"orphans: given up on the word of less than a quorum", "internal/protocol/inbox/disown.go",

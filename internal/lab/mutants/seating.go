@@ -2,17 +2,16 @@ package main
 
 // seatingMutants each break one rule on who sits after a link.
 func seatingMutants() []mutant {
-	const leader, merge, proposal = "internal/protocol/membership/leader.go", "internal/protocol/membership/merge.go", "internal/protocol/membership/proposal.go"
 	return []mutant{{
-		"seating: letting leavers go whoever is missing", proposal,
-		"gone := p.released(key.Roster)", "gone := p.gone(key.Roster)",
+		"seating: letting leavers go whoever is missing", "internal/protocol/successor/proposal.go",
+		"gone := p.released(key.Roster)", "gone := p.Gone(key.Roster)",
 		simulated("TestAHandoverDoesNotLetLeaversGo"), "have no receipt",
 	}, {
-		"seating: missing only those whose connections have broken", leader,
-		"m.absent(node) || unheard &&", "m.absent(node) || false && unheard &&",
+		"seating: missing only those whose connections have broken", "internal/protocol/handover/drafter.go",
+		"return ^reported", "return 0",
 		simulated("TestAHandoverDoesNotLetLeaversGo"), "have no receipt",
 	}, {
-		"seating: a quorum that lacks the ancestry", proposal,
+		"seating: a quorum that lacks the ancestry", "internal/protocol/successor/proposal.go",
 		"return before < old.Witnesses() ||", "return before >= 0 ||",
 		simulated("TestTheAncestrySurvivesCrashes"), "no node of the network holds",
 	}, {
@@ -20,8 +19,8 @@ func seatingMutants() []mutant {
 		` && s.Lacks == ""`, "",
 		simulated("TestTheAncestrySurvivesARollingWipe"), "hold the section's ancestry",
 	}, {
-		"seating: a leader that chooses the heirs", merge,
-		"!fairTo(sibling, m.demanded(t), p.Heirs)", "!fairTo(sibling, nil, p.Heirs)",
+		"seating: a leader that chooses the heirs", "internal/protocol/merge/merge.go",
+		"!fairTo(sibling, m.demanded(), p.Heirs)", "!fairTo(sibling, nil, p.Heirs)",
 		simulated("TestALeaderCannotChooseWhich"), "are hostile",
 	}}
 }

@@ -37,12 +37,12 @@ func succession() []mutant {
 		"_ = v.Revise(saved)", "",
 		suite{pkg: "./chain", tests: "TestAnOldNetworkFile"}, "it is back at revision",
 	}, {
-		"revision: joins after the expiry", "internal/protocol/membership/join.go",
-		" || m.env.Net.Latest().Expired(m.env.Now)", "",
+		"revision: joins after the expiry", "internal/protocol/roster/candidates.go",
+		" || q.env.Net.Latest().Expired(q.env.Now)", "",
 		simulated("TestNobodyJoinsUnder/expired"), "a node has joined",
 	}, {
-		"revision: joins with an old wire format", "internal/protocol/membership/join.go",
-		" || m.env.Net.Latest().Excludes(wire.Version)", " || wire.Version < 0",
+		"revision: joins with an old wire format", "internal/protocol/roster/joiner.go",
+		" || j.env.Net.Latest().Excludes(wire.Version)", " || wire.Version < 0",
 		simulated("TestNobodyJoinsUnder/a_later"), "a node has joined",
 	}, {
 		"revision: greetings do not spread it", "internal/protocol/trust/trust.go",

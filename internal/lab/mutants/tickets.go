@@ -50,11 +50,11 @@ func tickets() []mutant {
 		"t.probes[0].cancel()", "if true {\nreturn\n}",
 		suite{pkg: "./internal/daemon/transport", tests: "TestProbesThatHang"}, "--- FAIL",
 	}, {
-		"ticket: members take a third's word for it", "internal/protocol/membership/successor.go",
+		"ticket: members take a third's word for it", "internal/protocol/handover/reviewer.go",
 		"slices.Concat(p.Joins, p.Heirs)", "p.Heirs",
 		third, "a node is listed",
 	}, {
-		"ticket: a merge needs none", "internal/protocol/membership/successor.go",
+		"ticket: a merge needs none", "internal/protocol/handover/reviewer.go",
 		"slices.Concat(p.Joins, p.Heirs)", "p.Joins",
 		simulated("TestACapturedSectionSeatsNo"), "is listed without a ticket",
 	}, {
@@ -66,24 +66,24 @@ func tickets() []mutant {
 		"!place.Contains(join.Address)", "false",
 		third, "away from its ticket's place",
 	}, {
-		"ticket: a leaver comes back at once", "internal/protocol/membership/join.go",
-		" || m.door.Resting(join.Address)", "",
+		"ticket: a leaver comes back at once", "internal/protocol/roster/candidates.go",
+		" || q.door.Resting(join.Address)", "",
 		simulated("TestAStrangerPaysForTheHandovers.*/one_ticket"), "want from 1 to 3",
 	}, {
 		"ticket: only its first leaving is followed by a rest", door,
 		"{ d.left[at.Prefix(chain.MaxDepth)] = d.env.Now }", "{\nif _, again := d.left[at.Prefix(chain.MaxDepth)]; !again {\nd.left[at.Prefix(chain.MaxDepth)] = d.env.Now\n}\n}",
 		simulated("TestATicketIsUsedAgainOnly.*/all_members"), "was admitted at",
 	}, {
-		"ticket: only those who had the notice make a leaver rest", "internal/protocol/membership/link.go",
-		"m.Leave(&p.Leaves[i])", "_ = i",
+		"ticket: only those who had the notice make a leaver rest", "internal/protocol/handover/handover.go",
+		"h.Leave(&p.Leaves[i])", "_ = i",
 		simulated("TestATicketIsUsedAgainOnly.*/just_over"), "was admitted at",
 	}, {
-		"ticket: a member that cannot judge it takes the others' word", "internal/protocol/membership/successor.go",
-		"m.door.Check(t.Birth, &join); err != nil", "m.door.Check(t.Birth, &join); err != nil && join.Ticket.Current(m.env.Net, t.Birth)",
+		"ticket: a member that cannot judge it takes the others' word", "internal/protocol/handover/reviewer.go",
+		"&join); err != nil", "&join); err != nil && join.Ticket.Current(r.env.Net, t.Birth)",
 		simulated("TestMembersThatCannotJudgeANewcomersTicket"), "has a place: true",
 	}, {
-		"ticket: a node comes back at the very address that it gave up", "internal/protocol/membership/join.go",
-		"if !m.Unused || ", "if ",
+		"ticket: a node comes back at the very address that it gave up", "internal/protocol/roster/joiner.go",
+		"if !s.Unused || ", "if ",
 		simulated("TestANodeReturnsToItsPlace"), "its old notice",
 	}}
 }

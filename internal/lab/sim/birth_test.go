@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func TestALeaderCannotDateAKeyBeyondWhatOtherSectionsAccept(t *testing.T) {
 			z := newMole(w, w.firstLeader(first, 0))
 			config := agreement.Config{Domain: w.Network.Domain, Key: first.Ref.ID, Generation: first.Generation, Roster: first.Roster, Secret: z.node.secret}
 			z.mute = func(m peer.Message) bool {
-				var p membership.Proposal
+				var p successor.Proposal
 				if b, ok := m.(*peer.Ballot); ok && ahead > 0 && b.Message.Round == 0 && wire.Decode(b.Message.Value, &p) == nil {
 					p.Birth = p.Birth.Add(ahead)
 					b.Message.Value = wire.Encode(&p)

@@ -139,8 +139,8 @@ func (s *supervisor) restart(now time.Time) {
 	for i := range s.config.Entropy {
 		s.config.Entropy[i] = byte(old.Rand.Uint32())
 	}
-	s.config.Intact = s.membership.Sure() // the store has not been out of its hands
-	s.config.Attained = s.membership.Attained()
+	s.config.Intact = s.membership.Recovery.Sure() // the store has not been out of its hands
+	s.config.Attained = s.membership.Recovery.Attained()
 	n, err := start(s.config, old.Store, now)
 	if err != nil {
 		panic(err) // the store is our own, and was in use a moment ago

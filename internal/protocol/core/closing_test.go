@@ -13,10 +13,10 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -91,8 +91,8 @@ func (c *closing) seal() {
 }
 
 // reported returns a node's report, or the leader's signature in its seat if it is to say something else.
-func (c *closing) reported(n *node, state quorum.Hash) membership.Reported {
-	r := membership.Reported{Seat: c.key.Roster.Seat(n.Key), State: state}
+func (c *closing) reported(n *node, state quorum.Hash) successor.Reported {
+	r := successor.Reported{Seat: c.key.Roster.Seat(n.Key), State: state}
 	if report := c.reports[n]; report != nil && report.State.Root == state {
 		r.Signature = report.Signature
 	} else {
@@ -102,7 +102,7 @@ func (c *closing) reported(n *node, state quorum.Hash) membership.Reported {
 }
 
 // prevotes proposes a closing state to one member, serves it from a facade, and reports whether the member votes for it.
-func (c *closing) prevotes(n *node, f *attack.Facade, p membership.Proposal) bool {
+func (c *closing) prevotes(n *node, f *attack.Facade, p successor.Proposal) bool {
 	p.Birth, p.Readies = chain.Millis(c.now), c.readies
 	ballot := &peer.Ballot{Key: c.key.Ref, Message: agreement.Message{Value: wire.Encode(&p)}}
 	ballot.Message.Step = agreement.Prevote
@@ -121,8 +121,8 @@ func (c *closing) prevotes(n *node, f *attack.Facade, p membership.Proposal) boo
 	}
 }
 
-func renewal(state quorum.Hash, reports ...membership.Reported) membership.Proposal {
-	return membership.Proposal{State: state, Roots: [2]quorum.Hash{state}, Reports: reports}
+func renewal(state quorum.Hash, reports ...successor.Reported) successor.Proposal {
+	return successor.Proposal{State: state, Roots: [2]quorum.Hash{state}, Reports: reports}
 }
 
 // showing returns a facade with the holders' box on it, and its root.
@@ -134,16 +134,16 @@ func (c *closing) showing(shown stream.Update) (*attack.Facade, quorum.Hash) {
 
 func TestALeaderCannotLeaveReportedMailOutOfTheClosingState(t *testing.T) {
 	t.Parallel()
-	for name, reports := range map[string]func(c *closing) []membership.Reported{
-		"it shows no reports": func(*closing) []membership.Reported { return nil },
-		"it shows the true ones": func(c *closing) []membership.Reported {
-			return []membership.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
+	for name, reports := range map[string]func(c *closing) []successor.Reported{
+		"it shows no reports": func(*closing) []successor.Reported { return nil },
+		"it shows the true ones": func(c *closing) []successor.Reported {
+			return []successor.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
 		},
-		"it empties a holder's": func(c *closing) []membership.Reported {
-			return []membership.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.empty)}
+		"it empties a holder's": func(c *closing) []successor.Reported {
+			return []successor.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.empty)}
 		},
-		"it repeats one that is empty": func(c *closing) []membership.Reported {
-			return []membership.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.victim, c.empty)}
+		"it repeats one that is empty": func(c *closing) []successor.Reported {
+			return []successor.Reported{c.reported(c.leader, c.empty), c.reported(c.victim, c.empty), c.reported(c.victim, c.empty)}
 		},
 	} {
 		c := newClosing(t)
@@ -164,7 +164,7 @@ func TestALeaderCannotSwapReportedMailForItsRival(t *testing.T) {
 	rival := stream.Update{Messages: cheat.write(2, 1)}
 	f.Add(&stream.Record{Summary: stream.Summary{Stream: cheat.stream, Head: cheat.at}}, rival)
 	state := f.Over(c.empty)
-	reports := []membership.Reported{c.reported(c.leader, state), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
+	reports := []successor.Reported{c.reported(c.leader, state), c.reported(c.victim, c.empty), c.reported(c.holders[1], c.reports[c.holders[1]].State.Root)}
 	if !c.prevotes(c.victim, f, renewal(state, reports...)) || c.prevotes(c.holders[0], f, renewal(state, reports...)) {
 		t.Error("only the member that holds neither should vote for the rival")
 	}
@@ -186,40 +186,40 @@ func TestAMemberThatHoldsMoreVotesForAStateThatCoversAQuorumsReports(t *testing.
 
 func TestAMemberVotesOnlyForAStateThatItHoldsAndHasChecked(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(c *closing, f *attack.Facade, p *membership.Proposal){
-		"nothing is wrong": func(*closing, *attack.Facade, *membership.Proposal) {},
-		"a body is withheld": func(c *closing, f *attack.Facade, _ *membership.Proposal) {
+	for name, spoil := range map[string]func(c *closing, f *attack.Facade, p *successor.Proposal){
+		"nothing is wrong": func(*closing, *attack.Facade, *successor.Proposal) {},
+		"a body is withheld": func(c *closing, f *attack.Facade, _ *successor.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position}}, stream.Update{})
 		},
-		"the link names another root": func(_ *closing, _ *attack.Facade, p *membership.Proposal) { p.Roots[0] = quorum.Hash{} },
-		"the table is left out":       func(_ *closing, f *attack.Facade, p *membership.Proposal) { *p = renewal(f.Over(quorum.Hash{})) },
-		"a key is listed on a third's word": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"the link names another root": func(_ *closing, _ *attack.Facade, p *successor.Proposal) { p.Roots[0] = quorum.Hash{} },
+		"the table is left out":       func(_ *closing, f *attack.Facade, p *successor.Proposal) { *p = renewal(f.Over(quorum.Hash{})) },
+		"a key is listed on a third's word": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			fake := chain.Key{Prefix: c.key.Prefix.Child(1), Birth: chain.Millis(c.now), Roster: c.key.Roster}
 			f.List(c.listed(c.key.Ref, c.genesis.Secrets(c.key.Key)[:2], fake).Proof)
 			*p = renewal(f.Over(c.empty))
 		},
-		"a receipt is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"a receipt is claimed": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position}}, stream.Update{})
 			*p = renewal(f.Over(c.empty))
 		},
 		// A mark that is admitted to be in doubt needs no witnesses, so only the lack of evidence speaks against these two.
-		"an unconfirmed receipt is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"an unconfirmed receipt is claimed": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Head: c.item.Position, Released: c.item.Position, Doubt: stream.Unconfirmed}}, stream.Update{})
 			*p = renewal(f.Over(c.empty))
 		},
-		"hearsay has no certificate": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"hearsay has no certificate": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position, Hearsay: true}}, c.item.Update)
 			*p = renewal(f.Over(c.empty))
 		},
-		"a fork is claimed": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"a fork is claimed": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: c.item.Stream, Forked: true}}, stream.Update{})
 			*p = renewal(f.Over(c.empty))
 		},
-		"an inbox has no certificate": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"an inbox has no certificate": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position}}, c.item.Update)
 			*p = renewal(f.Over(c.empty))
 		},
-		"a stranger has acknowledged": func(c *closing, f *attack.Facade, p *membership.Proposal) {
+		"a stranger has acknowledged": func(c *closing, f *attack.Facade, p *successor.Proposal) {
 			s := writer{stream: c.item.Stream, at: c.item.Position}
 			summary := stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Released: s.at}
 			ack := mail.NewAck(c.Network, c.leader.secret, s.stream, s.at)

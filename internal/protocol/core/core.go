@@ -170,9 +170,9 @@ func (n *node) Step(now time.Time, in Input) {
 		n.env.Gauge.Utilized(n.env.Now, in.Busy, in.Own)
 		n.leaders.ShedLead()
 	case Leave:
-		n.membership.Depart()
+		n.membership.Leaver.Depart()
 	case Stop:
-		n.turns.Queue(n.membership.Sure())
+		n.turns.Queue(n.membership.Recovery.Sure())
 	}
 	n.settle()
 }
@@ -267,7 +267,7 @@ func (n *node) Flush(now time.Time) Effects {
 			n.membership.Copied()
 			n.settle()
 		}
-		n.membership.Flush()
+		n.membership.Handover.Flush()
 		n.settle()
 		e.Trace("turn mail and rounds", 0)
 		n.leaders.Resign()
@@ -275,15 +275,15 @@ func (n *node) Flush(now time.Time) Effects {
 		n.rounds.Flush()
 	}
 	e.Trace("turn end", 0)
-	n.membership.Mark()
+	n.membership.EndTurn()
 	n.shed()
 	n.trust.Revisions.Warn()
 	n.path.announceLoad()
-	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Left()}
+	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Leaver.Left()}
 	effects.Place, effects.Listed = n.membership.Listed()
-	effects.Placed, effects.Obstacle = n.membership.Placed, n.membership.Obstacle()
+	effects.Placed, effects.Obstacle = n.membership.Placed(), n.membership.Obstacle()
 	effects.MayStop = n.turns.MayStop()
-	effects.Attained = n.membership.Attained()
+	effects.Attained = n.membership.Recovery.Attained()
 	if self, listed := n.atlas.Own().Find(e.Self.Key); listed {
 		effects.Listing = self.Endpoint
 	}

@@ -81,7 +81,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.leaders.Barred(from, m)
 
 	case *peer.Compare:
-		if !n.membership.Disown(from, m) {
+		if !n.membership.Recovery.Disown(from, m) {
 			n.repair.Compare(from, m)
 		}
 	case *peer.Contents:
@@ -90,7 +90,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Marked:
 		n.membership.Marked(from, m)
 	case *peer.Padded:
-		n.membership.Padded(from, m)
+		n.membership.Pads.Receive(from, m)
 	case *peer.Bequest:
 		n.membership.Bequest(from, m)
 	case *peer.Renew:
@@ -110,7 +110,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.Server.Ask(from, m)
 	case *peer.Tell:
 		n.trust.Tell(from, m)
-		n.membership.Tell(from, m)
+		n.membership.Recovery.KeyCheck.Tell(from, m)
 	case *peer.AskVouch:
 		n.trust.Vouches.AskVouch(from, m)
 	case *peer.VouchVote:
@@ -127,7 +127,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.Checkpoints.AnchorVote(from, m)
 		n.rescue.AnchorVote(from, m)
 	case *peer.Stopping:
-		n.turns.Stopping(from, m, n.membership.Sure())
+		n.turns.Stopping(from, m, n.membership.Recovery.Sure())
 	case *peer.Ordered:
 		n.rescue.Ordered(m)
 	case *peer.Petition:
@@ -171,31 +171,31 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Leave:
 		n.membership.Leave(m)
 	case *peer.Prepare:
-		n.membership.Prepare(from, m)
+		n.membership.Handover.Prepare(from, m)
 	case *peer.Level:
-		n.membership.Level(from, m)
+		n.membership.Handover.Level(from, m)
 	case *peer.SlowDisk:
-		n.membership.SlowDisk(from, m)
+		n.membership.Handover.SlowDisk(from, m)
 	case *peer.Ready:
-		n.membership.Ready(from, m)
+		n.membership.Handover.Ready(from, m)
 	case *peer.RollCall:
-		n.membership.RollCall(from, m)
+		n.membership.Roster.RollCall.Answer(from, m)
 	case *peer.Present:
-		n.membership.Present(from, m)
+		n.membership.Roster.RollCall.Present(from, m)
 	case *peer.Close:
-		n.membership.Close(from, m)
+		n.membership.Handover.Close(from, m)
 	case *peer.Report:
-		n.membership.Report(from, m)
+		n.membership.Handover.Report(from, m)
 	case *peer.Preview:
-		n.membership.Preview(from, m)
+		n.membership.Handover.Preview(from, m)
 	case *peer.Ballot:
-		n.membership.Ballot(from, m)
+		n.membership.Handover.Ballot(from, m)
 	case *peer.LinkVote:
-		n.membership.LinkVote(from, m)
+		n.membership.Handover.LinkVote(from, m)
 	case *peer.Half:
-		n.membership.Half(from, m)
+		n.membership.Handover.Half(from, m)
 	case *peer.Linked:
-		n.membership.Linked(from, m)
+		n.membership.Handover.Linked(from, m)
 
 	default:
 		n.stamps.Receive(from, m)
@@ -263,7 +263,7 @@ func (n *node) serve(id call.ID, request call.Request) {
 	case call.Prove:
 		n.trust.Server.Prove(id, r)
 	case call.Revive:
-		n.membership.Reoffer()
+		n.membership.Handover.Reoffer()
 		n.trust.Revive(id, r)
 	case call.Survey:
 		n.rescue.Survey(id, r)
@@ -300,7 +300,7 @@ func (n *node) status() call.Status {
 	status := call.Status{
 		Node:  chain.Node{Contact: n.env.Self, Address: n.atlas.Home()},
 		Stage: n.membership.Stage(), Lacks: n.membership.Lacks(), Renewal: n.rescue.Renewal(),
-		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Down(own.Roster),
+		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Health.Down(own.Roster),
 		Forks: n.atlas.LatestForks(), Bytes: n.ledger.Bytes(), Boxes: n.ledger.Boxes(), Leader: n.leaders.Leader().Key, Lag: n.env.Lag(), Counters: n.env.Counters,
 		Revision: *n.env.Net.Latest(), RivalRevisions: n.atlas.RivalRevisions(), Wire: wire.Version, Admission: n.applicant.Progress(),
 	}

@@ -11,9 +11,9 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -551,7 +551,7 @@ func TestAMemberVotesForNoHearsayInPlaceOfItsInbox(t *testing.T) {
 // votesAfter proposes what a facade shows, some time after the seal, with the holders' reports and so many of the leader's own. It reports whether a holder votes for that.
 func (c *closing) votesAfter(off time.Duration, f *attack.Facade, copies int) bool {
 	state := f.Over(c.empty)
-	reports := slices.Repeat([]membership.Reported{c.reported(c.leader, state)}, copies)
+	reports := slices.Repeat([]successor.Reported{c.reported(c.leader, state)}, copies)
 	for _, n := range c.holders {
 		reports = append(reports, c.reported(n, c.reports[n].State.Root))
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/load"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
+	"github.com/lanternet/lanternet/internal/protocol/recovery"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -159,7 +159,7 @@ type Send struct {
 }
 
 // Without names members, and the one key under which a node is not to wait for them.
-type Without = membership.Without
+type Without = recovery.Without
 
 // Config is what a node is told.
 type Config struct {

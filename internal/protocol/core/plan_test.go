@@ -7,8 +7,8 @@ import (
 
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/core"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -36,7 +36,7 @@ func TestALeadersPlanCannotMakeAMemberHoldAFalseLink(t *testing.T) {
 			for i := 0; value == nil && i < 3000; i++ {
 				c.run(10 * time.Millisecond)
 			}
-			var p membership.Proposal
+			var p successor.Proposal
 			if err := wire.Decode(value, &p); err != nil {
 				t.Fatal("the second leader has not proposed: ", err)
 			}

@@ -9,9 +9,9 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -107,7 +107,7 @@ func TestASealThatOnlyLiarsKnowOfIsKept(t *testing.T) {
 func TestABallotThatOnlyLiarsHoldIsNotContradicted(t *testing.T) {
 	t.Parallel()
 	l := newLapsed(t)
-	var p membership.Proposal
+	var p successor.Proposal
 	l.must("the first value", wire.Decode(l.value, &p))
 	p.Birth = p.Birth.Add(-time.Millisecond)
 	rival := agreement.Message{Status: agreement.Status{Position: agreement.Position{Step: agreement.Prevote}}, Value: wire.Encode(&p)}

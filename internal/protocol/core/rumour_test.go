@@ -7,9 +7,9 @@ import (
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -60,7 +60,7 @@ func TestALeaderCannotTakeAStreamBackByTurningItIntoHearsay(t *testing.T) {
 	for _, n := range behind {
 		p.Reports = append(p.Reports, c.reported(n, c.reports[n].State.Root))
 	}
-	slices.SortFunc(p.Reports, func(a, b membership.Reported) int { return a.Seat - b.Seat })
+	slices.SortFunc(p.Reports, func(a, b successor.Reported) int { return a.Seat - b.Seat })
 	if c.prevotes(c.victim, f, p) {
 		t.Error("a member votes for a state that has forgotten four messages with receipts")
 	}

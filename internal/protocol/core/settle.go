@@ -7,9 +7,9 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/table"
+	"github.com/lanternet/lanternet/internal/protocol/term"
 )
 
 // Settled is the state of a node that is already part of a network. A founder's is just its address.
@@ -40,7 +40,7 @@ func Settle(n *chain.Network, store kv.Store, state Settled) error {
 	for _, census := range state.Censuses {
 		atlas.PutCensus(n, store, census)
 	}
-	membership.Settle(store, state.Address, verifier.Head(state.Address).Ref)
+	term.Settle(store, state.Address, verifier.Head(state.Address).Ref)
 	return nil
 }
 

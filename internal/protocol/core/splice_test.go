@@ -19,11 +19,11 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/internal/protocol/ticket"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -451,7 +451,7 @@ func (s *splicer) spoilMessage(m peer.Message, from quorum.PublicKey) {
 			return
 		}
 	case *peer.Ballot:
-		if p := new(membership.Proposal); s.random.IntN(3) > 0 && wire.Decode(slices.Clone(m.Message.Value), p) == nil {
+		if p := new(successor.Proposal); s.random.IntN(3) > 0 && wire.Decode(slices.Clone(m.Message.Value), p) == nil {
 			if s.random.IntN(4) > 0 {
 				s.scramble(reflect.ValueOf(p).Elem())
 			} else if s.forge(&peer.Tree{Root: p.State}, from, &p.State) {

@@ -12,10 +12,10 @@ import (
 	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/call"
-	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -248,7 +248,7 @@ func (u *turmoil) tamper(b *peer.Ballot) {
 	if m.Prevote == nil || roster[config.Leader(m.Round)] != u.hostile.Key {
 		return
 	}
-	var p membership.Proposal
+	var p successor.Proposal
 	if wire.Decode(m.Value, &p) == nil && (u.values[m.Prevote.Hash] == nil || u.chance(4)) {
 		p.State = u.invent(p.State)
 		p.Roots[0] = p.State

@@ -1,11 +1,14 @@
-// Package membership moves a node, and its section, from key to key.
+// Package membership moves a node from key to key. It owns the order of events, and leaves each job to its owner:
 //
-// The members of a key agree on its one successor, and on the state with which it
-// closes (closing.go and leader.go). The link names that state by its root. A member
-// of the new key fetches it from anyone, checks it by hashes alone, and then activates.
-// So no state that hostile members can bring about has to be proved twice, and none stops a handover.
+//	health    who answers
+//	recovery  when a restarted node may sign and vote again
+//	roster    who joins, leaves or is evicted
+//	merge     the sibling's side of a merge
+//	handover  closing a key, and agreeing on its successor
+//	handoff   giving mail away before it is dropped
 //
-// A node's time under one key is a term, which goes through the phases in term.go.
+// They share the facts in package term. lifecycle.go takes a node through a term as far as serving, and receive.go has
+// the events that concern more than one owner.
 package membership
 
 import (
@@ -16,144 +19,116 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/admission"
 	"github.com/lanternet/lanternet/internal/protocol/allowance"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
-	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/env"
-	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/handoff"
+	"github.com/lanternet/lanternet/internal/protocol/handover"
+	"github.com/lanternet/lanternet/internal/protocol/health"
+	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/recovery"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
+	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/term"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxHeld bounds the keys whose successors a node waits for. A key stands for all earlier ones whose prefixes it covers, so it takes a split to add one.
-const maxHeld = 16
-
-// standing is what a node must remember about its place.
-type standing struct {
-	Placed  bool
-	Address address.Address
-	// Drawn is when it drew that address, if it did.
-	Drawn time.Time
-	// Unused says that no census has listed it at that address yet.
-	Unused bool
-	// Roamed says that it has been listed at another address since its disk was empty.
-	Roamed bool
-	// Held are the keys under which it has activated, and whose state it still has.
-	Held []chain.Ref
-	// Adopted is the key from whose root its ledger has grown. It is zero at a distant reserve.
-	Adopted chain.Ref
-	// Requested says that it has asked to close that key. Frozen is its state when it sealed the key, if it has.
-	Requested bool
-	Frozen    *quorum.Hash
-	// Forgot says that its disk was an old or an empty one. Newest is then a key that had no successor when it came back, or zero.
-	Forgot bool
-	Newest chain.Ref
+// Start is what a node is told at its start, from outside its store. Package core's Config explains each field.
+type Start struct {
+	Intact, NeverSeated bool
+	Place               *address.Address
+	Attained            *uint64
+	Without             recovery.Without
 }
 
-var (
-	standingKey = kv.Key(kv.Self, []byte("standing"))
-	votesKey    = kv.Key(kv.Self, []byte("votes"))
-)
-
-// Code implements the canonical encoding.
-func (s *standing) Code(c *wire.Coder) {
-	c.Bool(&s.Placed)
-	s.Address.Code(c)
-	c.Time(&s.Drawn)
-	c.Bool(&s.Unused)
-	c.Bool(&s.Roamed)
-	wire.List(c, &s.Held, maxHeld)
-	s.Adopted.Code(c)
-	c.Bool(&s.Requested)
-	wire.Optional(c, &s.Frozen)
-	c.Bool(&s.Forgot)
-	s.Newest.Code(c)
-}
-
-// hasDrawn reports whether Drawn is set. The disk gives the zero time back as 1970.
-func (s *standing) hasDrawn() bool { return s.Drawn.UnixMilli() > 0 }
-
-// Settle records that a node has an address, and has activated under a key.
-func Settle(store kv.Store, place address.Address, key chain.Ref) {
-	store.Put(standingKey, wire.Encode(&standing{Placed: true, Address: place, Held: []chain.Ref{key}, Adopted: key}))
-}
-
-// Membership is one node's part.
+// Membership is one node's part. Messages for a single owner go straight to the exported ones.
 type Membership struct {
-	env    *env.Env
-	atlas  *atlas.Atlas
-	trust  *trust.Trust
-	repair *repair.Repair
-	ledger *stream.Ledger
-	book   *allowance.Book
+	Health   *health.Detector
+	Recovery *recovery.Recovery
+	Roster   *roster.Roster
+	Leaver   *roster.Leaver
+	Handover *handover.Handover
+	Pads     *Pads
 
-	applicant *admission.Applicant
+	joiner  *roster.Joiner
+	recall  *roster.Recall
+	merge   *merge.Merge
+	giver   *handoff.Giver
+	taker   *handoff.Taker
+	sweeper *handoff.Sweeper
+
+	env       *env.Env
+	atlas     *atlas.Atlas
+	trust     *trust.Trust
+	repair    *repair.Repair
+	ledger    *stream.Ledger
 	door      *admission.Door
+	applicant *admission.Applicant
+	standing  *term.Standing
+	term      *term.Term
 
-	standing
-	term *term
-	liveness
-	joining
-	departure
-	schedule
-	doubt
-	marks
-	estate
-
-	candidates []*candidate
-	leaves     []peer.Leave // in their turn
-	noticed    time.Time    // when the last of those came
-	compaction *compaction
-	heirs      map[quorum.PublicKey]peer.Join
-	stirred    bool // the agreement may have something to do
+	adoption      *repair.Copy // of the term's root
+	stranded      env.Timer    // runs until the node gives up waiting for a quorum to catch up with
+	chore, beat   env.Timer
+	loggedAwaited int // how many members the node waited for when that was last logged
 }
 
-// New restores a node's standing.
+// New restores a node's standing, and makes the owners. Each is given only owners that are made before it.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *stream.Ledger, book *allowance.Book,
 	applicant *admission.Applicant, start Start,
 ) *Membership {
-	m := &Membership{env: e, atlas: a, trust: t, repair: r, ledger: ledger, book: book, term: new(term), applicant: applicant, door: admission.NewDoor(e)}
-	m.fellows, m.serving = map[quorum.PublicKey]*fellow{}, map[quorum.Hash]quorum.Seats{}
-	kv.Load(e.Store, standingKey, &m.standing)
-	m.started, m.summoned = e.Now, map[chain.Ref]time.Time{}
-	m.without, r.Told = start.Without, e.Now
-	m.attainment = attainment{minSeats: e.Net.Params.MinSeats, generation: start.Attained}
-	r.Condition = func(asker quorum.PublicKey) (peer.Condition, *peer.Mark) { return m.condition(), m.markOf(asker) }
-	r.Prove, r.Proved = m.prove, m.proved
-	r.Heir = m.isHeir
-	if m.restoreMarks(); !m.Placed {
-		m.forget()
+	s := term.LoadStanding(e, a)
+	p := term.Parts{
+		Env: e, Atlas: a, Trust: t, Repair: r, Ledger: ledger, Book: book,
+		Door: admission.NewDoor(e), Standing: s, Term: term.New(e, a),
 	}
-	// No disk can say that it is intact, not even a founder's, which may be a copy from before the first start.
-	m.innocent = start.Intact && m.Placed
-	if !m.Placed && start.Place != nil {
-		m.Placed, m.Address, m.Drawn = true, *start.Place, e.Now // it may have strayed there
+	m := &Membership{
+		env: e, atlas: a, trust: t, repair: r, ledger: ledger,
+		door: p.Door, applicant: applicant, standing: s, term: p.Term,
 	}
-	m.keyCheck = keyCheck{env: e, atlas: a, trust: t, passed: m.innocent}
-	fresh := start.NeverSeated && !m.Placed && !e.Net.Genesis().Roster.Has(e.Self.Key)
-	m.search = seatSearch{env: e, atlas: a, trust: t, over: start.Intact || fresh, drawn: m.Drawn}
-	m.heirs, m.sweepAt = map[quorum.PublicKey]peer.Join{}, e.Now.Add(e.Jitter(sweepEvery))
-	ledger.Retain(m.Frozen != nil)
-	if m.Placed {
-		a.Move(m.Address, chain.Neighbourhood)
+	counters, disk := recovery.NewCounters(e), recovery.NewDisk(p, start.Intact, start.Without)
+	if !s.Placed && start.Place != nil {
+		s.Placed, s.Address, s.Drawn = true, *start.Place, e.Now // it may have strayed there
+	}
+	neverSeated := start.NeverSeated && !s.Placed && !e.Net.Genesis().Roster.Has(e.Self.Key)
+
+	m.Pads = &Pads{env: e, atlas: a, term: p.Term}
+	m.Health = health.New(p, counters, m.Pads)
+	m.Recovery = recovery.New(p, disk, counters, m.Health, start.Attained)
+	m.merge = merge.New(p, applicant)
+	successors := handoff.NewSuccessors(p)
+	m.giver, m.taker = handoff.NewGiver(p), handoff.NewTaker(p)
+	m.sweeper = handoff.NewSweeper(p, m.merge, m.giver, successors)
+	m.Roster = roster.New(p, m.Health, m.merge)
+	m.joiner = roster.NewJoiner(p, applicant, disk, m.giver)
+	m.Leaver = roster.NewLeaver(p, m, m.joiner, m.giver, successors, start.Intact || neverSeated)
+	m.recall = roster.NewRecall(p, m.joiner, m.Leaver)
+	m.Handover = handover.New(p, handover.Sources{
+		Health: m.Health, Recovery: m.Recovery, Roster: m.Roster, Merge: m.merge, Giver: m.giver,
+	}, m)
+
+	r.Condition = func(asker quorum.PublicKey) (peer.Condition, *peer.Mark) {
+		return m.Recovery.Condition(), counters.Of(asker)
+	}
+	r.Prove, r.Proved, r.Heir = m.Recovery.Prove, m.Recovery.Proved, m.giver.OwesTo
+	ledger.Retain(s.Frozen != nil)
+	if s.Placed {
+		a.Move(s.Address, chain.Neighbourhood)
 	} else {
 		// Any section will do to learn how the network stands.
 		a.Move(address.Address(e.Net.Digest("visit", &e.Self.Key)), chain.Home)
 	}
-	e.Set(&m.chore, e.Jitter(m.tickEvery())/2, m.tick)
-	e.Set(&m.beat, m.beatEvery()+time.Duration(e.Rand.Int64N(int64(m.beatEvery())+1)), m.patrol)
+	e.Set(&m.chore, e.Jitter(term.Tick(e))/2, m.tick)
+	e.Set(&m.beat, m.Health.Beat()+time.Duration(e.Rand.Int64N(int64(m.Health.Beat())+1)), m.patrol)
 	return m
 }
 
-func (m *Membership) save() { m.env.Store.Put(standingKey, wire.Encode(&m.standing)) }
-
-// Changed tells the part that the atlas has.
+// Changed tells the part that the atlas has. A new key for the node's section begins a new term.
 func (m *Membership) Changed() {
 	own := m.atlas.Own()
-	if !m.Placed {
-		m.join()
+	if !m.standing.Placed {
+		m.joiner.Start()
 		return
 	}
 	// Only a promise makes the disk sync. A node that signs nothing could lose all its live keys in a crash.
@@ -161,115 +136,99 @@ func (m *Membership) Changed() {
 	if own.Ref != m.term.Ref || (m.term.Census == nil && own.Census != nil) {
 		m.begin(*own)
 	}
-	if own.Census != nil && !m.atlas.Settled() {
-		m.outside()
-		return
+	switch {
+	case m.atlas.Settled():
+		m.joiner.Admitted()
+		if m.Recovery.Disk.Current() {
+			m.Leaver.CaughtUp()
+		}
+		m.merge.Changed()
+		m.Handover.Changed()
+	case own.Census != nil:
+		m.Leaver.Unlisted()
+	default:
+		m.joiner.Start()
 	}
-	if !m.atlas.Settled() {
-		m.join()
-		return
-	}
-	m.stopJoining()
-	m.useAddress()
-	if m.current {
-		m.search.settled()
-	}
-	m.knocked = time.Time{}
-	t := m.term
-	if sibling, ok := m.partner(); ok && t.knockedAt != sibling.Ref {
-		t.knockedAt = sibling.Ref
-		m.knockNextDoor(t)
-	}
-	m.mirror(t)
-	m.answerAskers()
-	m.consider()
 }
 
 // Copied tells the part that a copy or a survey has ended.
 func (m *Membership) Copied() {
-	t := m.term
-	if t.Key == nil || t.Ref != m.atlas.Own().Ref {
+	if t := m.term; t.Key == nil || t.Ref != m.atlas.Own().Ref {
 		return
 	}
-	m.catchUp(t)
-	m.weighInquest(t)
-	m.weighQualms(t)
-	m.answerBequests(t)
-	t.precopy.Copied()
-	m.answerAskers()
-	if t.agreement == nil || t.decided != nil {
+	m.catchUp()
+	m.updateRollback()
+	m.Recovery.VoteCheck.Update()
+	m.taker.Answer()
+	m.Handover.Copied()
+}
+
+// updateRollback acts on what the others have said so far to a node whose disk was rolled back.
+func (m *Membership) updateRollback() {
+	r := m.Recovery
+	if !r.Rollback.Started() {
 		return
 	}
-	if t.mirror != nil {
-		m.consider()
+	r.Rollback.FindNewest()
+	if !m.term.Member {
+		return
 	}
-	if t.phase == sealed {
-		m.propose(t)
-		t.agreement.Rejudge()
-		m.stirred = true
+	if !r.Renewals.Requested() {
+		m.requestRenewal()
+	}
+	if seal := r.Rollback.Conclude(); seal {
+		m.Handover.Seal()
 	}
 }
 
-// Stage says how far the node has come.
-func (m *Membership) Stage() call.Stage {
+func (m *Membership) requestRenewal() {
+	if requested := m.Recovery.RequestRenewal(); requested {
+		m.Handover.Schedule.Consider()
+	}
+}
+
+// EndTurn adds a rollback counter to the turn's promises.
+func (m *Membership) EndTurn() {
+	m.Recovery.Counters.EndTurn(m.Recovery.Disk.Current() || m.term.Synced())
+}
+
+// patrol runs once a beat of the failure detector.
+func (m *Membership) patrol() {
+	m.env.Set(&m.beat, m.Health.Beat(), m.patrol)
+	m.Health.LogHeadcount()
+	m.logAwaited()
+	m.Pads.ask()
+	m.Health.ProbeNext()
+}
+
+// tick does the chores of a node that is listed.
+func (m *Membership) tick() {
+	m.env.Set(&m.chore, term.Tick(m.env), m.tick)
 	t := m.term
-	_, linked := m.atlas.Successor(t.Ref.ID)
-	_, _, entitled := m.applicant.Entry()
-	switch {
-	case m.left:
-		return call.Left
-	case m.leaving:
-		return call.Leaving
-	case !entitled && (!m.Placed || !m.atlas.Settled()):
-		return call.Applying
-	case !m.Placed || m.scouting != nil:
-		return call.Seeking
-	case !m.atlas.Settled():
-		return call.Knocking
-	case !m.atlas.Live(m.atlas.Own().Key):
-		return call.Expired
-	case !t.member:
-		return call.Reserve
-	case !t.synced() || m.Forgot || t.qualms != nil && m.current && (t.phase != sealed || m.awaitedByQualms(t) != 0):
-		return call.CatchingUp
-	case t.phase == sealed || linked || !m.current:
-		return call.Sealed
+	if !m.standing.Listed() {
+		return
 	}
-	return call.Member
-}
-
-// Lacks says what a node that is listed has yet to copy from its section.
-func (m *Membership) Lacks() call.Lack {
-	switch t := m.term; {
-	case !m.atlas.Settled():
-	case !t.synced():
-		return call.LacksMail
-	case !t.distant && !m.trust.Rooted(t.Ref):
-		return call.LacksHistory
+	m.Recovery.Counters.Refresh(m.Health.Peers())
+	m.requestRenewal()
+	m.trust.Tick()
+	m.door.Forget()
+	// Only time in which this node can sign counts against the members that do not.
+	_, serving := m.atlas.Serving()
+	if serving {
+		m.Health.CountIdle()
 	}
-	return ""
-}
-
-// Decision returns the successor on which this member has decided, if its key has expired, and its link if it has that.
-func (m *Membership) Decision() (*chain.Statement, *chain.Link) {
-	t := m.term
-	if !t.member || t.Census == nil || m.atlas.Live(t.Key) {
-		return nil, nil
+	if active := t.Member && t.Synced(); active && !m.Handover.Leading() && m.Roster.WantsSeats() {
+		m.Roster.RollCall.CallReserves()
 	}
-	value, _ := m.savedAgreement(t).Decision()
-	_, decided, _, err := m.outcome(t, value)
-	switch {
-	case err != nil:
-		return nil, nil
-	case t.link != nil && t.link.Digest(m.env.Net) == decided.Digest(m.env.Net):
-		return decided, t.link
+	if serving {
+		m.Roster.RollCall.CallMembers()
 	}
-	return decided, nil
-}
-
-// Reoffer makes the link from an expired key a candidate again, for a checkpoint to confirm.
-func (m *Membership) Reoffer() {
-	if t := m.term; t.link != nil && !m.atlas.Live(t.Key) {
-		m.atlas.Accept(&chain.Proof{Links: []chain.Link{*t.link}})
+	m.Health.CheckIsolation()
+	if !t.Synced() || m.Health.Isolated().Equal(m.env.Now) || !m.atlas.Live(t.Key) {
+		m.trust.Poll(m.standing.Address, nil) // the section may have moved on without this node
 	}
+	m.Handover.Reoffer() // or the link is forgotten before the operator comes
+	m.merge.AskForPlace()
+	m.Handover.Schedule.Consider()
+	m.sweeper.Run()
 }

@@ -2,23 +2,31 @@ package membership
 
 import (
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/term"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Members hand each other the pads that go into the masks of their joint signatures: see quorum/pad.go.
-// One asks until it has them all, and again with each probe.
+// Pads exchanges with the other members the pads that go into the masks of joint signatures: see quorum/pad.go.
+// A member asks until it has them all, and again with each probe.
+type Pads struct {
+	env   *env.Env
+	atlas *atlas.Atlas
+	term  *term.Term
+}
 
-// pads returns the node's pads as they should now stand, or nil if it needs none.
+// update returns the node's pads as they should now stand, or nil if it needs none.
 // An epoch ends with each key, and when a key expires, since its members may then turn hostile.
-func (m *Membership) pads() *quorum.Pads {
-	t, pads := m.term, m.env.Net.Pads(m.env.Secret)
+func (p *Pads) update() *quorum.Pads {
+	t, pads := p.term, p.env.Net.Pads(p.env.Secret)
 	switch {
 	case pads == nil:
-	case !t.member:
+	case !t.Member:
 		pads.Keep(0, nil)
 		return nil
-	case m.atlas.Live(t.Key):
+	case p.atlas.Live(t.Key):
 		pads.Keep(2*t.Generation, t.Roster)
 	default:
 		pads.Keep(2*t.Generation+1, t.Roster)
@@ -26,34 +34,37 @@ func (m *Membership) pads() *quorum.Pads {
 	return pads
 }
 
-// askForPads offers the node's pads to the members whose own it lacks.
-func (m *Membership) askForPads() {
-	pads := m.pads()
-	if pads == nil || m.term.Census == nil {
+// ask offers the node's pads to the members whose own it lacks.
+func (p *Pads) ask() {
+	pads := p.update()
+	if pads == nil || p.term.Census == nil {
 		return
 	}
-	for _, member := range m.term.Members {
+	for _, member := range p.term.Members {
 		if pad, mutual, ok := pads.For(member.Key); ok && !mutual {
-			m.env.Send(member.Contact, &peer.Padded{Pad: pad, Wanted: true})
+			p.env.Send(member.Contact, &peer.Padded{Pad: pad, Wanted: true})
 		}
 	}
 }
 
-// givePad sends a member the node's pad for it.
-func (m *Membership) givePad(to chain.Contact, wanted bool) {
-	if pads := m.pads(); pads != nil {
+// give sends a member the node's pad for it.
+func (p *Pads) give(to chain.Contact, wanted bool) {
+	if pads := p.update(); pads != nil {
 		if pad, _, ok := pads.For(to.Key); ok {
-			m.env.Send(to, &peer.Padded{Pad: pad, Wanted: wanted})
+			p.env.Send(to, &peer.Padded{Pad: pad, Wanted: wanted})
 		}
 	}
 }
 
-// Padded takes a member's pad.
-func (m *Membership) Padded(from quorum.PublicKey, padded *peer.Padded) {
-	if pads := m.pads(); pads != nil {
+// Accompany implements health.Rider.
+func (p *Pads) Accompany(probed chain.Contact) { p.give(probed, true) }
+
+// Receive takes a member's pad.
+func (p *Pads) Receive(from quorum.PublicKey, padded *peer.Padded) {
+	if pads := p.update(); pads != nil {
 		pads.Take(from, padded.Pad)
 	}
 	if padded.Wanted {
-		m.givePad(chain.Contact{Key: from}, false)
+		p.give(chain.Contact{Key: from}, false)
 	}
 }

@@ -16,40 +16,35 @@ import (
 const NearReserves = repair.Following + 1
 
 // farFromSeat reports whether the node is to be distant under a new key.
-// A node first catches up once in each run, since only that shows whether its disk is an old one.
-func (m *Membership) farFromSeat(t *term) bool {
-	if !m.current || m.Forgot || m.Adopted == t.Ref {
+// A node first catches up once in each run, since only that shows whether its disk was rolled back.
+func (m *Membership) farFromSeat() bool {
+	t := m.term
+	if !m.Recovery.Disk.Current() || m.standing.RolledBack || m.standing.Adopted == t.Ref {
 		return false
 	}
 	place := slices.IndexFunc(t.Nodes(), func(node chain.Node) bool { return node.Key == m.env.Self.Key })
-	wish, _ := m.wish()
+	wish, _ := m.Roster.Wish()
 	return place >= m.env.Net.Params.MaxSeats+NearReserves && wish != chain.Split
 }
 
-func (m *Membership) setDistant(t *term, distant bool) { t.distant, m.atlas.Distant = distant, distant }
+func (m *Membership) setDistant(distant bool) { m.term.Distant, m.atlas.Distant = distant, distant }
 
-// startAdoption starts to fetch as much of the key's root as the node needs.
-func (m *Membership) startAdoption(t *term) {
-	c := &repair.Copy{Purpose: repair.Adopt, Root: t.Root, Scope: t.Prefix, Sources: m.sources(t.Section)}
-	if c.Background = !t.member; t.distant {
-		c.Purpose = repair.AdoptTable
-	}
-	t.phase, t.adoption = adopting, m.repair.Start(c)
-}
-
-// approachSeat has a reserve adopt the whole root at full speed, if a leader has sent it a snapshot.
+// ApproachSeat has a reserve adopt the whole root at full speed, if a leader has sent it a snapshot.
 // A reserve that the leader does not expect to seat is sent only the root's name.
-func (m *Membership) approachSeat(t *term, snapshot *peer.Tree) {
+func (m *Membership) ApproachSeat(snapshot *peer.Tree) {
+	t := m.term
 	if snapshot.Root == t.Root && snapshot.Base != t.Root {
 		return
 	}
-	if t.distant {
-		m.setDistant(t, false)
-		m.repair.Stop(t.adoption)
-		m.startAdoption(t)
-		m.catchUp(t)
+	adoption := m.adoption
+	if t.Distant {
+		m.setDistant(false)
+		m.repair.Stop(adoption)
+		m.startAdoption()
+		adoption = m.adoption
+		m.catchUp() // which may begin another term
 	}
-	if t.adoption != nil {
-		t.adoption.Background = false
+	if adoption != nil {
+		adoption.Background = false
 	}
 }

@@ -82,7 +82,7 @@ func (r *Rescue) request() (*peer.Petition, bool) {
 
 // mayHaveSuccessor reports whether some node may have accepted a link from the section's expired key, or may yet.
 func (r *Rescue) mayHaveSuccessor() bool {
-	decided, _ := r.membership.Decision()
+	decided, _ := r.membership.Handover.ExpiredDecision()
 	link, certified := r.atlas.Candidate(r.atlas.Own().Ref.ID)
 	certified = certified && link.Kind != chain.Refound
 	return decided != nil || certified || r.env.Now.Before(r.entry.Settled(r.env.Net))

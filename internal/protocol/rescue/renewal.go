@@ -11,7 +11,7 @@ import (
 // have been fetched: after a restart, too few may be left under the old key to sign it again, or to catch up with.
 func (r *Rescue) Renewal() *chain.Ref {
 	n, own, home := r.env.Net, r.atlas.Own(), r.atlas.Home()
-	decided, link := r.membership.Decision()
+	decided, link := r.membership.Handover.ExpiredDecision()
 	if decided == nil {
 		return nil
 	}
@@ -40,7 +40,7 @@ func (r *Rescue) agreed() (*chain.Link, chain.Ref) {
 	if renewal == nil {
 		return nil, chain.Ref{}
 	}
-	if _, link := r.membership.Decision(); link != nil {
+	if _, link := r.membership.Handover.ExpiredDecision(); link != nil {
 		return link, *renewal
 	}
 	for _, link := range r.atlas.Branch(*renewal) {

@@ -32,14 +32,14 @@ func (r *Rescue) report() order.Report {
 		report.Neighbours = append(report.Neighbours, neighbour.Ref)
 	}
 	for seat, member := range own.Roster {
-		if r.membership.Down(own.Roster[seat:seat+1]) > 0 || slices.Contains(awaited, member) {
+		if r.membership.Health.Down(own.Roster[seat:seat+1]) > 0 || slices.Contains(awaited, member) {
 			report.Missing = report.Missing.With(seat)
 		}
 	}
 	if adopted, ok := r.atlas.Table.Under(); ok {
 		report.Root = adopted.Root
 	}
-	if decided, _ := r.membership.Decision(); decided != nil {
+	if decided, _ := r.membership.Handover.ExpiredDecision(); decided != nil {
 		report.Decided = decided.Digest(r.env.Net)
 	}
 	report.Link, _ = r.agreed()

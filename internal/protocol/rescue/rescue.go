@@ -152,5 +152,5 @@ func (r *Rescue) excuseAbsent() {
 		return
 	}
 	self := func(member quorum.PublicKey) bool { return member == r.env.Self.Key }
-	r.membership.GoWithout(slices.DeleteFunc(e.Key.Roster.Members(e.Absent), self), e.Issued)
+	r.membership.Recovery.Disk.GoWithout(slices.DeleteFunc(e.Key.Roster.Members(e.Absent), self), e.Issued)
 }

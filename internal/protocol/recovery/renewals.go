@@ -1,0 +1,72 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/term"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// maxRenewals is how often in one renewal interval a member is granted a new key.
+// A hostile member could ask without end, and each handover pauses the mail.
+const maxRenewals = 4
+
+// Renewals sends and grants recovering members' requests for a new key.
+type Renewals struct {
+	env  *env.Env
+	term *term.Term
+
+	peers     term.PerPeer[granted]
+	requested bool
+	wanted    bool
+}
+
+// granted is what one member has been granted.
+type granted struct {
+	key   chain.Ref   // the last that it has asked to have renewed
+	times []time.Time // within the last renewal interval
+}
+
+func (r *Renewals) begin() { r.requested, r.wanted = false, false }
+
+// Requested reports whether this member has asked to have the term's key renewed.
+func (r *Renewals) Requested() bool { return r.requested }
+
+// Wanted reports whether this or any other member waits for that.
+func (r *Renewals) Wanted() bool { return r.wanted }
+
+func (r *Renewals) request() {
+	r.requested, r.wanted = true, true
+	request := &peer.Renew{Key: r.term.Ref, Node: r.env.Self.Key}
+	request.Signature = r.env.Repeat(request.Digest(r.env.Net))
+	r.env.SendAll(r.term.Members, request)
+}
+
+// Grant takes a member's request, and reports whether it has granted it. A few members can start a handover,
+// so a member that grants a request tells the rest, who count it too.
+func (r *Renewals) Grant(from quorum.PublicKey, request *peer.Renew) bool {
+	t, g := r.term, r.peers[request.Node]
+	if g == nil || request.Key != t.Ref || !t.Member {
+		return false
+	}
+	if !t.Roster.Has(from) || !t.Roster.Has(request.Node) || g.key == t.Ref {
+		return false
+	}
+	old := func(at time.Time) bool { return r.env.Now.Sub(at) >= r.env.Net.Params.Renewal }
+	g.times = slices.DeleteFunc(g.times, old)
+	if len(g.times) >= maxRenewals {
+		return false
+	}
+	if !r.env.Net.Signed(request.Node, request.Digest(r.env.Net), request.Signature) {
+		r.env.Reject("request for a new key", errors.New("its signature is false"))
+		return false
+	}
+	g.key, g.times, r.wanted = t.Ref, append(g.times, r.env.Now), true
+	r.env.SendAll(t.Members, request) // also if it has been passed on, since an accomplice may have told only a few
+	return true
+}
