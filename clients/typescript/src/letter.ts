@@ -1,4 +1,4 @@
-// What a receipt file shows of its letter: docs/api.md, section 8.
+// What a receipt file shows of its letter: docs/protocol.md, section 8.
 
 import { base64 } from "@scure/base";
 import type { Opening } from "./dossier.js";
