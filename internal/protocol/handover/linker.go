@@ -32,7 +32,6 @@ type linker struct {
 
 	early    map[quorum.PublicKey]*peer.LinkVote // that came before the decision
 	tally    *quorum.Tally
-	voters   quorum.Seats
 	collects bool // others send their votes to this node alone, and wait for the link
 	resend   env.Timer
 
@@ -57,10 +56,9 @@ func (l *linker) sign(plan *quorum.Plan, next []*chain.Census) {
 	digest := t.Decided.Digest(l.env.Net)
 	l.tally = l.env.Net.NewTally(t.Roster, digest)
 	share := l.cosign(plan, digest, next)
-	for seat, member := range t.Roster {
+	for _, member := range t.Roster {
 		if vote, ok := l.early[member]; ok {
 			l.tally.Add(member, vote.Signature)
-			l.voters = l.voters.With(seat)
 			l.addShare(member, vote)
 		}
 	}
@@ -110,11 +108,10 @@ func (l *linker) addVote(from quorum.PublicKey, vote *peer.LinkVote) {
 		return
 	}
 	l.tally.Add(from, vote.Signature)
-	l.voters = l.voters.With(t.Roster.Seat(from))
 	joint := l.compaction != nil && l.compaction.key == t.Ref
 	if !l.collects || !joint || l.waited {
 		l.list()
-	} else if l.voters.Len() >= t.Roster.Quorum() && !l.shares.Running() {
+	} else if l.tally.Seats().Len() >= t.Roster.Quorum() && !l.shares.Running() {
 		l.env.Set(&l.shares, shareWait+l.env.LoadSlack()/16, func() {
 			l.waited = true
 			l.list()

@@ -21,7 +21,7 @@ const (
 // ShedLead may give up the lead, after a reading of the machine's utilization. The chance grows with the excess, so
 // the leaders on one machine leave one after another, and the last ones stay.
 func (l *Leaders) ShedLead() {
-	self, excess := l.health(l.env.Self.Key), l.env.Gauge.Excess()
+	self, excess := l.record(l.env.Self.Key), l.env.Gauge.Excess()
 	switch {
 	case excess > 0 && !self.burdened && l.Leads() && l.env.Rand.IntN(int(load.Full)) < int(excess):
 		self.burdened, l.relief = true, l.env.Now.Add(burdenedFor)
@@ -35,7 +35,7 @@ func (l *Leaders) ShedLead() {
 }
 
 // rank orders members for the lead. An unknown score is zero, and wraps round to be the worst.
-func (h *health) rank() int {
+func (h *record) rank() int {
 	if h.burdened {
 		return int(h.score-1) + burdenSteps
 	}

@@ -14,12 +14,14 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A score is only its member's word, so the lead is kept by conduct. A leader is at fault when a member has had to do its work.
-// One fault proves nothing, since a burst, an outage or another section may be the cause. So faults count only one after
-// another, as losses do in TCP, and those in which another section has a part count only if most sections fare as badly.
+// A score is only its member's word, so the lead is kept by conduct. A leader is at fault when a member has had to
+// do its work. One fault proves nothing, since a burst, an outage or another section may be the cause. So faults
+// count only one after another, as losses do in TCP, and those in which another section has a part count only if
+// most sections fare as badly.
 //
-// A member that passes a leader over says so. Once over a third have, one of them is honest, and all follow. If the next
-// leader fails too, the scores have been shown to be worthless, and the lead goes by lot for as long as any bar can last.
+// A member that passes a leader over says so. Once over a third have, one of them is honest, and all follow. If the
+// next leader fails too, the scores have been shown to be worthless, and the lead goes by lot for as long as any
+// demotion can last.
 
 const (
 	// A leader is passed over at its maxFaults-th fault, unless it has gone without one for faultsFor.
@@ -27,7 +29,8 @@ const (
 	faultsFor = time.Minute
 	// A fault counts only if the work was given so many timeouts after the last was found.
 	faultGap = 2
-	// A leader that has done its work for a section within soundFor is not to blame for what else happens to that section's mail.
+	// A leader that has done its work for a section within soundFor is not to blame for what else happens to that
+	// section's mail.
 	soundFor = 10 * time.Second
 	// So many of the sections whose mail it records are remembered. A proposal can name any.
 	maxSources = 64
@@ -56,7 +59,8 @@ type dealings map[address.Prefix]dealing
 
 type dealing struct{ done, undone time.Time }
 
-// note enters one piece of work, and reports whether it was left undone, as it has been for several sections and for most.
+// note enters one piece of work, and reports whether it was left undone, as it has been for several sections and
+// for most.
 func (d *dealings) note(now time.Time, far address.Prefix, done bool) bool {
 	if *d == nil {
 		*d = dealings{}
@@ -84,7 +88,7 @@ func (d dealings) shed(now time.Time) {
 
 // Faulted notes that this node has had to do some work that it gave to a leader at some time.
 func (l *Leaders) Faulted(leader quorum.PublicKey, given time.Time) {
-	h := l.health(leader)
+	h := l.record(leader)
 	if given.Sub(h.faulted) < faultGap*l.env.Timeout() {
 		return
 	}
@@ -97,21 +101,22 @@ func (l *Leaders) Faulted(leader quorum.PublicKey, given time.Time) {
 
 // judge passes over a leader that has had too many faults. Other members' word counts as one at most.
 func (l *Leaders) judge(leader quorum.PublicKey) {
-	if h := l.health(leader); l.Suspects(leader) && h.faults+min(len(h.accusers), 1) >= maxFaults {
+	if h := l.record(leader); l.AtFault(leader) && h.faults+min(len(h.accusers), 1) >= maxFaults {
 		h.faults = 0
 		l.Failed(leader)
 	}
 }
 
-// Suspects reports whether a leader has lately been at fault.
-func (l *Leaders) Suspects(leader quorum.PublicKey) bool {
-	h := l.health(leader)
+// AtFault reports whether a leader has lately been at fault.
+func (l *Leaders) AtFault(leader quorum.PublicKey) bool {
+	h := l.record(leader)
 	return h.faults > 0 && l.env.Now.Sub(h.faulted) <= faultsFor
 }
 
-// Tries reports whether a member may have the others try their leader with another call, and if so counts that. Faults come no faster.
+// Tries reports whether a member may have the others try their leader with another call, and if so counts that.
+// Faults come no faster.
 func (l *Leaders) Tries(member quorum.PublicKey) bool {
-	h := l.health(member)
+	h := l.record(member)
 	if l.env.Now.Sub(h.tried) < faultGap*l.env.Timeout() {
 		return false
 	}
@@ -119,7 +124,8 @@ func (l *Leaders) Tries(member quorum.PublicKey) bool {
 	return true
 }
 
-// Late reports whether a leader has had longer than it needs to have a small call accepted: the way there, a batch's wait and a round.
+// Late reports whether a leader has had longer than it needs to have a small call accepted: the way there, a
+// batch's wait and a round.
 func (l *Leaders) Late(leader quorum.PublicKey, given time.Time) bool {
 	over := l.env.Now.Sub(given) - l.Trip(leader) - l.env.Timeout()/2
 	if over <= 0 {
@@ -131,7 +137,7 @@ func (l *Leaders) Late(leader quorum.PublicKey, given time.Time) bool {
 
 // Accepted notes that a leader has had such a call accepted.
 func (l *Leaders) Accepted(leader quorum.PublicKey, given time.Time) {
-	if h := l.health(leader); !l.Late(leader, given) {
+	if h := l.record(leader); !l.Late(leader, given) {
 		h.slow = max(h.slow-1, 0)
 	} else if h.slow = min(h.slow+1, slowLead); h.slow == slowLead {
 		l.Faulted(leader, given)
@@ -140,7 +146,7 @@ func (l *Leaders) Accepted(leader quorum.PublicKey, given time.Time) {
 
 // Carried notes whether a leader has got a call its receipt from another section, or this node has had to.
 func (l *Leaders) Carried(leader quorum.PublicKey, given time.Time, destination address.Prefix, done bool) {
-	if l.health(leader).outward.note(l.env.Now, destination, done) {
+	if l.record(leader).outward.note(l.env.Now, destination, done) {
 		l.Faulted(leader, given)
 	}
 }
@@ -148,12 +154,13 @@ func (l *Leaders) Carried(leader quorum.PublicKey, given time.Time, destination 
 // Unrecorded notes that this node has had to record an offer that it passed to a leader. The source
 // may have ignored the leader's greeting, so that counts only if the leader has recorded nothing else meanwhile.
 func (l *Leaders) Unrecorded(leader quorum.PublicKey, given time.Time, source address.Prefix) {
-	if h := l.health(leader); h.recorded.Before(given) && h.inward.note(l.env.Now, source, false) {
+	if h := l.record(leader); h.recorded.Before(given) && h.inward.note(l.env.Now, source, false) {
 		l.Faulted(leader, given)
 	}
 }
 
-// proposed notes the sections whose mail a member records. Otherwise those that complain would be the only ones that count.
+// proposed notes the sections whose mail a member records. Otherwise those that complain would be the only ones
+// that count.
 func (c *conduct) proposed(now time.Time, m *peer.Propose) {
 	for i := range m.Items {
 		a := m.Items[i].Attestation
@@ -169,16 +176,17 @@ func (c *conduct) proposed(now time.Time, m *peer.Propose) {
 
 // Failed passes over a leader that left undone what this node could then do itself, and tells the other members.
 func (l *Leaders) Failed(node quorum.PublicKey) {
-	if l.bar(node) {
+	if l.demote(node) {
 		l.env.SendAll(l.atlas.Own().Members, &peer.Barred{Leader: node})
 	}
 }
 
-// Resign has a leader do so whose machine has no CPU to spare, if its voters' have. Members that are loaded themselves cannot tell
-// that from a section that is full. On a shared machine the next would fare no better, so nobody resigns while a bar is in force.
+// Resign has a leader do so whose machine has no CPU to spare, if its voters' have. Members that are loaded
+// themselves cannot tell that from a section that is full. On a shared machine the next would fare no better, so
+// nobody resigns while a demotion is in force.
 func (l *Leaders) Resign() {
 	switch now := l.env.Now; {
-	case !l.env.Gauge.Starved(now) || now.Before(l.barsEnd):
+	case !l.env.Gauge.Starved(now) || now.Before(l.demotionsEnd):
 		l.starved = time.Time{}
 	case l.starved.IsZero():
 		l.starved = now
@@ -187,13 +195,14 @@ func (l *Leaders) Resign() {
 	}
 }
 
-// Barred takes a member's word that it has passed a leader over. That leader may be this node, which then gives way too.
+// Barred takes a member's word that it has passed a leader over. That leader may be this node, which then gives way
+// too.
 func (l *Leaders) Barred(from quorum.PublicKey, m *peer.Barred) {
 	roster := l.atlas.Own().Roster
 	if !roster.Has(from) || !roster.Has(m.Leader) {
 		return
 	}
-	h := l.health(m.Leader)
+	h := l.record(m.Leader)
 	if h.accusers == nil {
 		h.accusers = map[quorum.PublicKey]time.Time{}
 	}
@@ -203,32 +212,33 @@ func (l *Leaders) Barred(from quorum.PublicKey, m *peer.Barred) {
 	})
 	if l.judge(m.Leader); len(h.accusers) >= roster.Witnesses() || from == m.Leader && from == l.Leader().Key {
 		h.accusers = nil
-		l.bar(m.Leader)
+		l.demote(m.Leader)
 	}
 }
 
-// bar passes over a member, unless it is already. All such are passed over for longer each time, or a third of the members could take turns at failing.
-func (l *Leaders) bar(node quorum.PublicKey) bool {
-	now, h := l.env.Now, l.health(node)
-	if now.Before(h.barred) {
+// demote passes over a member, unless it is already. All such are passed over for longer each time, or a third of
+// the members could take turns at failing.
+func (l *Leaders) demote(node quorum.PublicKey) bool {
+	now, h := l.env.Now, l.record(node)
+	if now.Before(h.demoted) {
 		return false
 	}
-	if now.Sub(l.barsEnd) > firstBar<<maxStrikes {
+	if now.Sub(l.demotionsEnd) > firstDemotion<<maxStrikes {
 		l.strikes = 0
 	}
-	if l.byLot = now.Before(l.barsEnd); l.byLot {
+	if l.byLot = now.Before(l.demotionsEnd); l.byLot {
 		l.strikes = maxStrikes
 	}
-	l.barsEnd, l.strikes = now.Add(firstBar<<l.strikes), min(l.strikes+1, maxStrikes)
+	l.demotionsEnd, l.strikes = now.Add(firstDemotion<<l.strikes), min(l.strikes+1, maxStrikes)
 	for _, other := range l.peers {
-		if other == h || now.Before(other.barred) {
-			other.barred = l.barsEnd
+		if other == h || now.Before(other.demoted) {
+			other.demoted = l.demotionsEnd
 		}
 	}
 	// If nobody is left, the leaders were not the cause. One of them is still better than all.
-	if !slices.ContainsFunc(l.candidates(), func(node chain.Node) bool { return !l.Mute(node.Key) }) {
+	if !slices.ContainsFunc(l.candidates(), func(node chain.Node) bool { return !l.Suspected(node.Key) }) {
 		for _, other := range l.peers {
-			other.barred = time.Time{}
+			other.demoted = time.Time{}
 		}
 	}
 	l.env.Counters.LeadersPassedOver++

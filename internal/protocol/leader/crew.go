@@ -74,12 +74,12 @@ func (l *Leaders) Helper(s *atlas.Section, lane int) (chain.Node, bool) {
 	return node, ok && !l.gone(key)
 }
 
-// gone reports whether a helper is mute, and not just late.
+// gone reports whether a helper is suspected, and not just late.
 func (l *Leaders) gone(node quorum.PublicKey) bool {
-	if !l.Mute(node) {
+	if !l.Suspected(node) {
 		return false
 	}
-	h := l.health(node)
+	h := l.record(node)
 	return h.lost || h.forges(l.env.Now) || l.env.Now.Sub(h.asked) >= helperTimeouts*l.env.Timeout()
 }
 
@@ -96,10 +96,10 @@ func (l *Leaders) NeighboursHelper(s *atlas.Section, lane int) (chain.Node, bool
 	if !l.works(helper.Key) {
 		l.probe(s, helper)
 	}
-	return helper, there && !l.health(helper.Key).confirmed.IsZero()
+	return helper, there && !l.record(helper.Key).confirmed.IsZero()
 }
 
 // RecordedSince reports whether the leader has proposed another section's mail since some time.
 func (l *Leaders) RecordedSince(since time.Time) bool {
-	return l.health(l.Leader().Key).recorded.After(since)
+	return l.record(l.Leader().Key).recorded.After(since)
 }

@@ -12,8 +12,8 @@ import (
 // everywhere and for good. So a member that sends one is hostile, and might as well have been silent. It is no leader, helper or
 // hop, and on a machine that is short of time the work that it asks for is not done. Its votes count, since the section may need them.
 
-// forgerFor is as long as any bar lasts. To be caught again then costs this node one more check.
-const forgerFor = firstBar << maxStrikes
+// forgerFor is as long as any demotion lasts. To be caught again then costs this node one more check.
+const forgerFor = firstDemotion << maxStrikes
 
 // Forged notes that a node has sent a certificate that is false, of a kind that it had to check. Nothing that it only relays is such.
 func (l *Leaders) Forged(node quorum.PublicKey) {
@@ -24,7 +24,7 @@ func (l *Leaders) Forged(node quorum.PublicKey) {
 		l.env.Log.Warn("a member has sent a forged certificate, and is passed over", "member", node)
 		l.wake()
 	}
-	l.health(node).forged = l.env.Now
+	l.record(node).forged = l.env.Now
 }
 
 func (l *Leaders) forger(node quorum.PublicKey) bool {
@@ -32,7 +32,7 @@ func (l *Leaders) forger(node quorum.PublicKey) bool {
 	return ok && h.forges(l.env.Now)
 }
 
-func (h *health) forges(now time.Time) bool { return now.Sub(h.forged) < forgerFor }
+func (h *record) forges(now time.Time) bool { return now.Sub(h.forged) < forgerFor }
 
 // Ignores reports whether a message is to be lost unread, because of who has sent it.
 func (l *Leaders) Ignores(from quorum.PublicKey, m peer.Message) bool {

@@ -11,15 +11,15 @@ import (
 )
 
 // A missing receipt does not say which hop lost the parcel. So now and then a hop is asked to confirm a
-// packet, and names its leader when it does. One that stays mute is left. One that confirms and then drops
+// packet, and names its leader when it does. One that stays suspected is left. One that confirms and then drops
 // the packet cannot be found out this way, and is left to the retries, which do not pass through relays and show who does the work.
 
 const (
 	// Until a neighbour's leader is known, packets go to so many of its members.
 	strangers = 2
-	// A neighbour is gone round while so many of its members are mute, and none is known to work.
+	// A neighbour is gone round while so many of its members are suspected, and none is known to work.
 	darkAfter = 2 * strangers
-	// While all its members are mute, each pair is tried for darkTurn.
+	// While all its members are suspected, each pair is tried for darkTurn.
 	darkTurn = time.Second / 2
 )
 
@@ -29,7 +29,9 @@ func (l *Leaders) Hops(s *atlas.Section) []chain.Node {
 	if hop, ok := l.hop(s); ok {
 		return []chain.Node{hop}
 	}
-	nodes := slices.DeleteFunc(slices.Clone(s.Members), func(node chain.Node) bool { return l.Mute(node.Key) || node.Key == l.env.Self.Key })
+	nodes := slices.DeleteFunc(slices.Clone(s.Members), func(node chain.Node) bool {
+		return l.Suspected(node.Key) || node.Key == l.env.Self.Key
+	})
 	if len(nodes) == 0 && len(s.Members) > 0 { // by the clock, so that more packets cost no more dials
 		first := int(l.env.Now.UnixNano() / int64(darkTurn) * strangers % int64(len(s.Members)))
 		nodes = slices.Concat(s.Members[first:], s.Members[:first])
@@ -58,7 +60,7 @@ func (l *Leaders) Dark(s *atlas.Section) bool {
 
 func (l *Leaders) mutes(s *atlas.Section) (count int) {
 	for _, node := range s.Members {
-		if l.Mute(node.Key) {
+		if l.Suspected(node.Key) {
 			count++
 		}
 	}
@@ -85,7 +87,7 @@ func (l *Leaders) meetNeighbours(upkeep bool) (unsettled bool) {
 
 // measureHop pings a hop that is new, and reports whether it is still at work.
 func (l *Leaders) measureHop(hop chain.Node) bool {
-	h := l.health(hop.Key)
+	h := l.record(hop.Key)
 	if h.pings >= introductions || l.env.Loaded() {
 		return false
 	}
@@ -105,21 +107,21 @@ func (l *Leaders) HopTrip(s *atlas.Section) time.Duration {
 
 // probe sends a member an empty packet to confirm, at most once in a timeout.
 func (l *Leaders) probe(s *atlas.Section, node chain.Node) {
-	if h := l.health(node.Key); l.env.Now.Sub(h.probed) >= l.env.Timeout() {
+	if h := l.record(node.Key); l.env.Now.Sub(h.probed) >= l.env.Timeout() {
 		h.probed = l.env.Now
 		l.expect(h)
 		l.env.Send(node.Contact, &peer.Packet{To: s.Prefix.First(), Confirm: true})
 	}
 }
 
-// Check makes sure that a member is still there. If it is not, it is mute after a timeout.
+// Check makes sure that a member is still there. If it is not, it is suspected after a timeout.
 func (l *Leaders) Check(member quorum.PublicKey) {
 	if node, ok := l.atlas.Own().Find(member); ok {
 		l.probe(l.atlas.Own(), node)
 	}
 }
 
-func (l *Leaders) expect(h *health) {
+func (l *Leaders) expect(h *record) {
 	if h.asked.IsZero() {
 		h.asked = l.env.Now
 	}
@@ -127,7 +129,7 @@ func (l *Leaders) expect(h *health) {
 
 // Doubts reports whether a hop should confirm the packet that it is about to be sent.
 func (l *Leaders) Doubts(node quorum.PublicKey) bool {
-	h := l.health(node)
+	h := l.record(node)
 	if l.works(node) && (!h.asked.IsZero() || l.env.Now.Sub(h.confirmed) < l.env.Timeout()) {
 		return false
 	}
@@ -137,11 +139,11 @@ func (l *Leaders) Doubts(node quorum.PublicKey) bool {
 
 // Awaits returns how much longer a hop that works has for its confirmation, or zero if it owes none.
 func (l *Leaders) Awaits(node quorum.PublicKey) time.Duration {
-	if h := l.health(node); l.works(node) && !h.asked.IsZero() {
-		if wait := l.patience(h) - l.env.Now.Sub(h.asked); wait > 0 {
+	if h := l.record(node); l.works(node) && !h.asked.IsZero() {
+		if wait := l.timeout(h) - l.env.Now.Sub(h.asked); wait > 0 {
 			return wait
 		}
-		return l.patience(h) // it is at work, and behind
+		return l.timeout(h) // it is at work, and behind
 	}
 	return 0
 }

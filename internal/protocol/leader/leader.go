@@ -6,7 +6,11 @@
 //
 // There is no election. Each member measures its round trips to the others, and tells them its score. Each then
 // follows the best of those that have not failed it. A liar can be first, but only for as long as it does the
-// work (conduct.go), and a third's word cannot count against an honest leader. This is the one record of how peers serve mail.
+// work (conduct.go), and a third's word cannot count against an honest leader. This is the one record of how peers
+// serve mail.
+//
+// A peer is suspected here within a second, since a mistake costs only a detour. Package health takes far longer, and
+// counts other evidence, since its verdicts evict.
 package leader
 
 import (
@@ -24,15 +28,17 @@ import (
 )
 
 const (
-	// standing members are kept ready to lead: the leader and its deputy.
-	standing = 2
-	// A leader that has failed is passed over for firstBar, and twice as long each time, up to maxStrikes times.
-	firstBar   = time.Minute
-	maxStrikes = 3
-	// upkeepEvery is how often a node looks again at peers that did not answer. It is well within the life of an idle connection.
+	// standbys is how many members are kept ready to lead: the leader and its deputy.
+	standbys = 2
+	// A leader that has failed is passed over for firstDemotion, and twice as long each time, up to maxStrikes times.
+	firstDemotion = time.Minute
+	maxStrikes    = 3
+	// upkeepEvery is how often a node looks again at peers that did not answer. It is well within the life of an
+	// idle connection.
 	upkeepEvery = 15 * time.Second
 	lookGap     = 250 * time.Millisecond
-	// forRounds is the part of a timeout that a peer does not need if it is near. What the lag adds to a timeout it may need in full.
+	// forRounds is the part of a timeout that a peer does not need if it is near. What the lag adds to a timeout it
+	// may need in full.
 	forRounds = 750 * time.Millisecond
 	// A peer has longestBehind to confirm, for as long as it is heard at work once in workTimeouts.
 	longestBehind, workTimeouts = 30 * time.Second, 4
@@ -42,25 +48,26 @@ const (
 type Leaders struct {
 	env   *env.Env
 	atlas *atlas.Atlas
-	peers map[quorum.PublicKey]*health
+	peers map[quorum.PublicKey]*record
 	hops  map[address.Prefix]quorum.PublicKey // by neighbour
 	crews map[address.Prefix]crew
 	lap   int // the seat to measure next
-	// landmarks are the leaders of neighbours, or former ones, by which the members are scored, as the leader last said.
+	// landmarks are the leaders of neighbours, or former ones, by which the members are scored, as the leader last
+	// said.
 	landmarks []quorum.PublicKey
 	// How many leaders have failed the node lately, and until when they are passed over.
-	strikes int
-	barsEnd time.Time
-	relief  time.Time // until when the node is burdened
-	starved time.Time // since when the node has been short of CPU
-	byLot   bool      // more than one is
-	timer   env.Timer
+	strikes      int
+	demotionsEnd time.Time
+	relief       time.Time // until when the node is burdened
+	starved      time.Time // since when the node has been short of CPU
+	byLot        bool      // more than one is
+	timer        env.Timer
 	// When it last looked at the peers, and when also at those that did not answer.
 	looked, upkept time.Time
 }
 
-// health is this node's experience of one peer.
-type health struct {
+// record is this node's experience of one peer.
+type record struct {
 	trip
 	conduct
 	score       peer.Score    // by its own word
@@ -73,36 +80,38 @@ type health struct {
 	coordinated time.Time     // when that was with a proposal
 	served      time.Time     // when it last had a call of this node's accepted
 	probed      time.Time
-	barred      time.Time // until when
+	demoted     time.Time // until when
 	forged      time.Time // when it last sent a false certificate
 }
 
 // New returns the part.
 func New(e *env.Env, a *atlas.Atlas) *Leaders {
 	return &Leaders{
-		env: e, atlas: a, peers: map[quorum.PublicKey]*health{},
+		env: e, atlas: a, peers: map[quorum.PublicKey]*record{},
 		hops: map[address.Prefix]quorum.PublicKey{}, crews: map[address.Prefix]crew{},
 	}
 }
 
-func (l *Leaders) health(node quorum.PublicKey) *health {
+func (l *Leaders) record(node quorum.PublicKey) *record {
 	h, ok := l.peers[node]
 	if !ok {
-		h = new(health)
+		h = new(record)
 		l.peers[node] = h
 	}
 	return h
 }
 
-// Mute reports whether a peer has been asked for a sign of life in vain, or is a forger, whose signs are worth nothing.
-func (l *Leaders) Mute(node quorum.PublicKey) bool {
+// Suspected reports whether a peer has been asked for a sign of life in vain, or is a forger, whose signs are worth
+// nothing.
+func (l *Leaders) Suspected(node quorum.PublicKey) bool {
 	h, ok := l.peers[node]
-	return ok && (h.lost || h.forges(l.env.Now) || !h.asked.IsZero() && l.env.Now.Sub(h.asked) >= l.patience(h) && !l.behind(h))
+	return ok && (h.lost || h.forges(l.env.Now) ||
+		!h.asked.IsZero() && l.env.Now.Sub(h.asked) >= l.timeout(h) && !l.behind(h))
 }
 
 // behind reports whether a peer has been at work on mail since it was asked, and so has only not got to the question
 // yet. One that lied could as well confirm.
-func (l *Leaders) behind(h *health) bool {
+func (l *Leaders) behind(h *record) bool {
 	now := l.env.Now
 	return h.worked.After(h.asked) && now.Sub(h.worked) < workTimeouts*l.env.Timeout() && now.Sub(h.asked) < longestBehind
 }
@@ -129,11 +138,11 @@ func (l *Leaders) WorkedSince(member quorum.PublicKey, since time.Time) bool {
 
 // AtWorkSince reports whether another member leads, and has proposed a round since some time.
 func (l *Leaders) AtWorkSince(since time.Time) bool {
-	return !l.Leads() && l.health(l.Leader().Key).coordinated.After(since)
+	return !l.Leads() && l.record(l.Leader().Key).coordinated.After(since)
 }
 
 // Served notes that a member has had one of this node's calls accepted.
-func (l *Leaders) Served(member quorum.PublicKey) { l.health(member).served = l.env.Now }
+func (l *Leaders) Served(member quorum.PublicKey) { l.record(member).served = l.env.Now }
 
 // ServedSince reports whether it has done so since some time.
 func (l *Leaders) ServedSince(member quorum.PublicKey, since time.Time) bool {
@@ -141,48 +150,49 @@ func (l *Leaders) ServedSince(member quorum.PublicKey, since time.Time) bool {
 	return ok && !h.served.Before(since)
 }
 
-// patience is how long a peer has to confirm a packet. That takes no round, so one that has confirmed before gets less than a timeout.
-func (l *Leaders) patience(h *health) time.Duration {
+// timeout is how long a peer has to confirm a packet. That takes no round, so one that has confirmed before gets
+// less than a round does.
+func (l *Leaders) timeout(h *record) time.Duration {
 	if h.confirmed.IsZero() {
 		return l.env.Timeout()
 	}
 	return l.env.Timeout() - max(forRounds-2*h.took, 0)
 }
 
-// works reports whether a node has confirmed a packet, and has not gone mute since.
+// works reports whether a node has confirmed a packet, and has not been suspected since.
 func (l *Leaders) works(node quorum.PublicKey) bool {
 	if node == l.env.Self.Key {
 		return l.atlas.Seated()
 	}
 	h, ok := l.peers[node]
-	return ok && !h.confirmed.IsZero() && !l.Mute(node)
+	return ok && !h.confirmed.IsZero() && !l.Suspected(node)
 }
 
-func (l *Leaders) barred(node chain.Node) bool { return l.env.Now.Before(l.health(node.Key).barred) }
+func (l *Leaders) demoted(node chain.Node) bool { return l.env.Now.Before(l.record(node.Key).demoted) }
 
 // better orders members for the lead.
 func (l *Leaders) better(a, b chain.Node) int {
-	if l.byLot && l.env.Now.Before(l.barsEnd) {
+	if l.byLot && l.env.Now.Before(l.demotionsEnd) {
 		return l.drawn(a, b)
 	}
-	return cmp.Compare(l.health(a.Key).rank(), l.health(b.Key).rank())
+	return cmp.Compare(l.record(a.Key).rank(), l.record(b.Key).rank())
 }
 
 // candidates returns the members that have not failed this node lately, best first, and by seat among equals.
 func (l *Leaders) candidates() []chain.Node {
-	members := slices.DeleteFunc(slices.Clone(l.atlas.Own().Members), l.barred)
+	members := slices.DeleteFunc(slices.Clone(l.atlas.Own().Members), l.demoted)
 	slices.SortStableFunc(members, l.better)
 	return members
 }
 
 // Leader returns the first candidate that works, to which this node passes its work. The node takes the lead itself
-// only once all before it are mute. Otherwise every member would lead whenever a leader and its deputy are late.
+// only once all before it are suspected. Otherwise every member would lead whenever a leader and its deputy are late.
 func (l *Leaders) Leader() chain.Contact {
 	if first := l.first(l.works); first.Key != l.env.Self.Key {
 		return first
 	}
 	return l.first(func(node quorum.PublicKey) bool {
-		return l.works(node) || node != l.env.Self.Key && !l.Mute(node)
+		return l.works(node) || node != l.env.Self.Key && !l.Suspected(node)
 	})
 }
 
@@ -190,7 +200,7 @@ func (l *Leaders) Leader() chain.Contact {
 func (l *Leaders) first(fit func(quorum.PublicKey) bool) chain.Contact {
 	best, found := chain.Node{Contact: l.env.Self}, false
 	for _, node := range l.atlas.Own().Members {
-		if fit(node.Key) && !l.barred(node) && (!found || l.better(node, best) < 0) {
+		if fit(node.Key) && !l.demoted(node) && (!found || l.better(node, best) < 0) {
 			best, found = node, true
 		}
 	}
@@ -231,13 +241,13 @@ func (l *Leaders) look() {
 	ready := 0
 	for _, node := range l.candidates() {
 		switch {
-		case ready == standing:
+		case ready == standbys:
 		case node.Key == l.env.Self.Key:
 			unsettled = l.meetNeighbours(upkeep) || unsettled
 			ready++
 		case l.works(node.Key):
 			ready++
-		case !l.Mute(node.Key):
+		case !l.Suspected(node.Key):
 			l.probe(l.atlas.Own(), node)
 			ready, unsettled = ready+1, true
 		case upkeep:
@@ -253,7 +263,7 @@ func (l *Leaders) look() {
 
 // forget drops the records of nodes that are no longer members here or next door.
 func (l *Leaders) forget() {
-	maps.DeleteFunc(l.peers, func(node quorum.PublicKey, _ *health) bool { return l.sectionOf(node) == nil })
+	maps.DeleteFunc(l.peers, func(node quorum.PublicKey, _ *record) bool { return l.sectionOf(node) == nil })
 	maps.DeleteFunc(l.crews, func(_ address.Prefix, c crew) bool { return l.env.Now.Sub(c.named) > crewFor })
 	for _, h := range l.peers {
 		h.outward.shed(l.env.Now)

@@ -183,8 +183,9 @@ func TestOnlyMembersHereAndNextDoorAreRemembered(t *testing.T) {
 	m, gone, member := w.members[0], quorum.PublicKey{1}, w.key(2*seats-1)
 	m.Doubts(gone)
 	m.Doubts(member)
-	if w.run(20 * time.Second); m.Mute(gone) || !m.Mute(member) {
-		t.Errorf("it remembers a node that is in no section: %v, and a neighbour's member: %v", m.Mute(gone), m.Mute(member))
+	if w.run(20 * time.Second); m.Suspected(gone) || !m.Suspected(member) {
+		t.Errorf("it remembers a node that is in no section: %v, and a neighbour's member: %v",
+			m.Suspected(gone), m.Suspected(member))
 	}
 }
 
@@ -365,7 +366,7 @@ func TestLeadersThatFailOneAfterAnotherArePassedOverTogether(t *testing.T) {
 			t.Fatalf("member %d is back", w.leaderOf(0))
 		}
 	}
-	// The lead goes by lot now, so one that is no longer barred may show only once others have failed too.
+	// The lead goes by lot now, so one that is no longer demoted may show only once others have failed too.
 	for len(failed) < seats {
 		leader := w.leaderOf(0)
 		if failed[leader] {

@@ -21,7 +21,7 @@ const (
 	// A new member or landmark is pinged so often. The first ping pays for a handshake, and the second may meet a busy moment.
 	introductions = 3
 	// A member announces a better score only if that puts it among so many. The others would not lead anyway, and need not keep telling everyone.
-	contenders = 2 * standing
+	contenders = 2 * standbys
 	// The landmarks together count this much beside the members. With more, a badly placed one would draw all the others after it.
 	landmarkWeight = 0.75
 	// Members whose round trips are all within near score alike. Beyond that a score rises by one for each scoreStep.
@@ -42,7 +42,7 @@ type trip struct {
 // measure pings the members and landmarks that are new, and now and then another member.
 // It tells all the members of any change that they need to know, and reports whether it is still at work.
 func (l *Leaders) measure(upkeep bool) (unsettled bool) {
-	members, self := l.atlas.Own().Members, l.health(l.env.Self.Key)
+	members, self := l.atlas.Own().Members, l.record(l.env.Self.Key)
 	news, loaded := false, l.env.Loaded() // a better place for the leader is not worth its pings then
 	if landmarks := l.ownLandmarks(); !loaded && l.Leads() && !slices.Equal(landmarks, l.landmarks) {
 		l.landmarks, news = landmarks, true
@@ -55,7 +55,7 @@ func (l *Leaders) measure(upkeep bool) (unsettled bool) {
 		l.lap++
 	}
 	for i, node := range slices.Concat(members, l.landmarkNodes()) {
-		h := l.health(node.Key)
+		h := l.record(node.Key)
 		fresh := h.pings < introductions && node.Key != l.env.Self.Key
 		// A busy member does not put its pings off. It alone would then measure in calm, so the slowest would score best.
 		due := fresh && l.env.Now.Sub(h.pinged) >= l.env.Timeout()
@@ -74,7 +74,7 @@ func (l *Leaders) measure(upkeep bool) (unsettled bool) {
 func (l *Leaders) contends(score peer.Score) bool {
 	better := 0
 	for _, node := range l.candidates() {
-		if node.Key != l.env.Self.Key && l.health(node.Key).rank() < int(score) && !l.Mute(node.Key) {
+		if node.Key != l.env.Self.Key && l.record(node.Key).rank() < int(score) && !l.Suspected(node.Key) {
 			better++
 		}
 	}
@@ -103,7 +103,7 @@ func (l *Leaders) landmarkIn(s *atlas.Section, hop quorum.PublicKey) quorum.Publ
 		return hop
 	}
 	present, trip := l.landmarks[i], l.Trip(hop)
-	if l.health(hop).pings < introductions || (trip-l.Trip(present)).Abs() <= 2*near+trip/4 {
+	if l.record(hop).pings < introductions || (trip-l.Trip(present)).Abs() <= 2*near+trip/4 {
 		return present
 	}
 	return hop
@@ -121,7 +121,7 @@ func (l *Leaders) landmarkNodes() (nodes []chain.Node) {
 	return nodes
 }
 
-func (l *Leaders) ping(to chain.Contact, h *health) {
+func (l *Leaders) ping(to chain.Contact, h *record) {
 	if to.Key != l.env.Self.Key {
 		h.pings, h.nonce, h.pinged = h.pings+1, l.env.Rand.Uint64(), l.env.Now
 		l.env.Send(to, l.introduction(h.nonce))
@@ -130,7 +130,7 @@ func (l *Leaders) ping(to chain.Contact, h *health) {
 
 // introduction returns a ping with all that the node says of itself.
 func (l *Leaders) introduction(nonce uint64) *peer.Ping {
-	self := l.health(l.env.Self.Key)
+	self := l.record(l.env.Self.Key)
 	return &peer.Ping{Nonce: nonce, Score: self.score, Burdened: self.burdened, Landmarks: l.landmarks}
 }
 
@@ -149,7 +149,7 @@ func (l *Leaders) trips(nodes []quorum.PublicKey) (trips []time.Duration) {
 func (l *Leaders) reckon() (peer.Score, bool) {
 	roster := l.atlas.Own().Roster
 	members, landmarks := l.trips(roster), l.trips(l.landmarks)
-	measuring := func(node chain.Node) bool { return l.health(node.Key).pings < introductions }
+	measuring := func(node chain.Node) bool { return l.record(node.Key).pings < introductions }
 	if len(members) < roster.Quorum() || slices.ContainsFunc(l.landmarkNodes(), measuring) {
 		return 0, false
 	}
@@ -211,7 +211,7 @@ func (l *Leaders) told(node quorum.PublicKey, m *peer.Ping) {
 	if node == l.env.Self.Key || !l.atlas.Own().Roster.Has(node) {
 		return
 	}
-	if h := l.health(node); h.score != m.Score || h.burdened != m.Burdened {
+	if h := l.record(node); h.score != m.Score || h.burdened != m.Burdened {
 		h.score, h.burdened = m.Score, m.Burdened
 		l.wake()
 	}

@@ -82,7 +82,7 @@ func (o *Outbox) forward(s *send) {
 		m.Purpose = peer.Timed
 	}
 	o.Env.Send(leader, m)
-	if timeout := o.Env.Timeout(); s.plain && !s.remote() && o.Leaders.Suspects(leader.Key) {
+	if timeout := o.Env.Timeout(); s.plain && !s.remote() && o.Leaders.AtFault(leader.Key) {
 		o.Env.Set(&s.timer, timeout*2/5, func() {
 			o.shareTrial(s)
 			o.Env.Set(&s.timer, timeout-timeout*2/5, func() { o.unanswered(s) })

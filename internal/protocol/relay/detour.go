@@ -48,7 +48,7 @@ func (r *Relay) Review(hop quorum.PublicKey) {
 	r.env.Stop(&u.timer)
 	delete(r.unconfirmed, hop)
 	for _, a := range u.packets {
-		if r.held -= a.Size(); r.leaders.Mute(hop) && a.Fresh() && !a.flight.detoured {
+		if r.held -= a.Size(); r.leaders.Suspected(hop) && a.Fresh() && !a.flight.detoured {
 			a.flight.detoured = true
 			r.route(a.flight, a.Packet)
 		}

@@ -24,7 +24,8 @@ import (
 // Node is a member that serves under its section's key. Nothing but the owner under test sets timers on it.
 type Node struct {
 	term.Parts
-	Key quorum.PublicKey
+	Key   quorum.PublicKey
+	Space *space.Accounts
 
 	t    testing.TB
 	port atlastest.Node
@@ -42,11 +43,12 @@ func Nodes(t testing.TB, depth, seats int) (nodes []*Node) {
 			Door: admission.NewDoor(e), Standing: term.LoadStanding(e, a), Term: term.New(e, a),
 		}
 		p.Trust = trust.New(e, a, relay.New(e, a, leader.New(e, a)), directory.Open(e, a, nil), nil)
-		p.Repair = repair.New(e, a, p.Trust, p.Ledger, p.Book, space.Open(p.Ledger, limits))
+		accounts := space.Open(p.Ledger, limits)
+		p.Repair = repair.New(e, a, p.Trust, p.Ledger, p.Book, accounts)
 		p.Term.Begin(*a.Own())
 		p.Repair.Rebase(p.Term.Ref)
 		p.Term.Phase, p.Term.Agreement = term.Serving, p.Term.LoadVotes(nil)
-		nodes = append(nodes, &Node{p, e.Self.Key, t, n})
+		nodes = append(nodes, &Node{p, e.Self.Key, accounts, t, n})
 	}
 	return nodes
 }
