@@ -16,7 +16,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/space"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/internal/protocol/term"
-	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -56,12 +55,7 @@ func Nodes(t testing.TB, depth, seats int) (nodes []*Node) {
 // Run ends the node's turn, lets some time pass, and returns what the node has sent. None of that arrives.
 func (n *Node) Run(d time.Duration) []atlastest.Sent {
 	n.t.Helper()
-	sent := n.port.Flush(n.t)
-	for end := n.Env.Now.Add(d); n.Env.Now.Before(end); {
-		n.Env.Now = timer.Earlier(n.Env.Now.Add(100*time.Millisecond), end)
-		sent = append(sent, n.port.Flush(n.t)...)
-	}
-	return sent
+	return n.port.Run(n.t, d)
 }
 
 // Hello returns what a member of the node's section says that serves.

@@ -1,0 +1,126 @@
+package survey_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// network is one section of seven, as an operator's calls find it. The first member also answers as the anchor.
+type network struct {
+	*chaintest.Builder
+	key     chain.Trusted
+	silent  quorum.Seats // do not answer the operator
+	missing quorum.Seats // do not answer the other members
+	forged  quorum.Seats // have an impostor at their APIs
+	waiting bool
+}
+
+func newNetwork() *network {
+	b := chaintest.New(chaintest.Config{Seats: 7})
+	return &network{Builder: b, key: b.Genesis()}
+}
+
+func (*network) AtOnce() int { return 1 }
+
+func (*network) Rescue(context.Context, string, []order.Entry) error { return errors.ErrUnsupported }
+
+func (w *network) Survey(_ context.Context, api string, q order.Question) (order.Answer, error) {
+	census := w.Census(w.key)
+	seat := slices.IndexFunc(census.Members, func(n chain.Node) bool { return n.API == api })
+	if w.silent.Has(seat) {
+		return order.Answer{}, context.DeadlineExceeded
+	}
+	answer := order.Answer{Heads: []chain.Ref{w.key.Ref}, Description: &order.Description{Key: *w.key.Key, Census: census}}
+	answer.Report = order.Report{
+		Node: w.key.Roster[seat], Key: w.key.Ref, Serving: !w.waiting, Waiting: w.waiting, Missing: w.missing,
+	}
+	if !w.forged.Has(seat) {
+		answer.Signature = w.Network.Sign(w.Secret(answer.Report.Node), answer.Report.Digest(w.Network, q.Nonce))
+	}
+	return answer, nil
+}
+
+// find returns what a survey finds of the section, which has no cause if the section has not stopped.
+func (w *network) find(t *testing.T) *survey.Finding {
+	t.Helper()
+	s, err := survey.Take(t.Context(), w.Network, w, w.Census(w.key).Members[0].API)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stopped, _ := s.Findings(t.Context(), w.Now)
+	return append(stopped, new(survey.Finding))[0]
+}
+
+const lastTwo, lastThree, lastFour quorum.Seats = 0b1100000, 0b1110000, 0b1111000
+
+func TestASurveySaysWhyASectionHasStopped(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*network)
+		want  survey.Cause
+	}{
+		"two are down": {func(w *network) { w.silent, w.missing = lastTwo, lastTwo }, ""},
+		"the rest wait for two": {
+			func(w *network) { w.silent, w.missing, w.waiting = lastTwo, lastTwo, true }, survey.Waiting,
+		},
+		"three are down":      {func(w *network) { w.silent, w.missing = lastThree, lastThree }, survey.NoQuorum},
+		"three are impostors": {func(w *network) { w.forged, w.missing = lastThree, lastThree }, survey.NoQuorum},
+		"three serve no API":  {func(w *network) { w.silent = lastThree }, ""},
+		"the key has expired": {func(w *network) { w.Advance(2 * w.Network.Params.Lifetime) }, survey.Expired},
+	} {
+		w := newNetwork()
+		c.fault(w)
+		if got := w.find(t).Cause; got != c.want {
+			t.Errorf("%s: the cause is %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestASecondOperatorSignsADraftOnlyWhileItsAbsentStillAre(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second quorum.Seats
+		same          bool
+	}{
+		"no change":        {lastThree, lastThree, true},
+		"one has returned": {lastFour, lastThree, false},
+	} {
+		w := newNetwork()
+		w.silent, w.missing = c.first, c.first
+		first := w.find(t).Draft(w.Network, w.Now, nil)
+		w.Advance(time.Minute)
+		w.silent, w.missing = c.second, c.second
+		if second := w.find(t).Draft(w.Network, w.Now, first); (second.Key == first.Key) != c.same {
+			t.Errorf("%s: the drafts are the same: %v", name, !c.same)
+		}
+	}
+}
+
+func TestAnOrdersFileCarriesItsSignaturesWithinItsNetwork(t *testing.T) {
+	w := newNetwork()
+	w.silent, w.missing = lastThree, lastThree
+	n, draft := w.Network, w.find(t).Draft(w.Network, w.Now, nil)
+	var file []byte
+	for _, signer := range n.Latest().Signers()[:2] {
+		draft.Sign(n, w.Secret(signer))
+		file, _ = survey.File(n, []*survey.Draft{draft})
+		drafts, err := survey.Parse(n, file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		draft = drafts[w.key.Ref]
+	}
+	if entry, missing := draft.Entry(n); missing != 0 || entry.Check(n, w.Now) != nil {
+		t.Errorf("after two operators, %d signatures are missing: %v", missing, entry.Check(n, w.Now))
+	}
+	if _, err := survey.Parse(chaintest.New(chaintest.Config{Name: "other"}).Network, file); err == nil {
+		t.Error("another network took the order")
+	}
+}

@@ -1,0 +1,106 @@
+package space_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/protocol/delivery"
+	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/space"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	part    = 16 << 20 // a sixteenth of the disk
+	mailbox = 256 << 10
+)
+
+func open() *space.Accounts {
+	ledger := stream.Open(chaintest.New(chaintest.Config{}).Network, kv.NewMemory())
+	return space.Open(ledger, space.Limits{Disk: 16 * part, Mailbox: mailbox})
+}
+
+func from(sender byte) *mail.Stream {
+	return &mail.Stream{Sender: quorum.PublicKey{sender}, Recipient: address.Address{sender}}
+}
+
+// charge tells the accounts of a new inbox with so much unread mail.
+func charge(a *space.Accounts, s *mail.Stream, bytes int64) {
+	e := &stream.Entry{Summary: stream.Summary{Box: mail.Inbox, Stream: *s, Head: mail.Position{Number: 1}}}
+	e.Bytes = bytes
+	a.Changed(new(stream.Entry), e)
+}
+
+func TestAFillingDiskRefusesStrangersFirstAndAcceptedMailLast(t *testing.T) {
+	type verdict struct{ stranger, known, accepted, recorded bool }
+	for used, want := range map[int64]verdict{
+		5 * part:        {true, true, true, true},
+		6 * part:        {false, true, true, true},
+		9*part + part/2: {false, false, false, true},
+		10 * part:       {},
+	} {
+		a := open()
+		charge(a, from(1), used)
+		charge(a, from(2), 1)
+		if got := (verdict{!a.Full(from(3)), !a.Full(from(2)), !a.TurnsAway(), !a.InboxesClosed()}); got != want {
+			t.Errorf("with %d bytes used, there is room for %+v", used, got)
+		}
+	}
+}
+
+func TestAFullMailboxRefusesOnlyTheSenderThatIsOverItsShare(t *testing.T) {
+	source, destination := deliverytest.Sections(t, 5)
+	n, bob := destination[0], destination.Identity("bob")
+	largest := strings.Repeat("x", mail.MaxPayload)
+	flood := source.Write(source.Identity("flooder"), bob, largest, largest, largest, largest)
+	modest := source.Write(source.Identity("alice"), bob, "hello")
+	n.Store(mail.Inbox, flood)
+	n.Store(mail.Inbox, modest)
+	a := space.Open(n.Ledger, space.Limits{Disk: 16 * part, Mailbox: mailbox}) // as after a restart
+	share := mailbox/2 - int64(delivery.SizeOf(modest.Messages))
+	if a.Room(&flood.Stream) != 0 || a.Room(&modest.Stream) != share {
+		t.Errorf("the flooder has %d bytes left, and the other %d", a.Room(&flood.Stream), a.Room(&modest.Stream))
+	}
+}
+
+func TestStreamsAreClosedOnlyAsFarAsOverAThirdWant(t *testing.T) {
+	roster, now := quorum.Roster{{1}, {2}, {3}, {4}, {5}, {6}, {7}}, time.Unix(1000, 0)
+	said := space.Shortages{}
+	for seat, c := range []struct{ wanted, agreed mail.Epoch }{{900, 0}, {800, 0}, {5, 5}, {7, 7}} {
+		said[roster[seat]] = space.Shortage{Before: [2]mail.Epoch{mail.Inbox: c.wanted}, At: now}
+		if got := said.Agreed(roster, mail.Inbox); got != c.agreed {
+			t.Errorf("%d members agree on epoch %d, want %d", seat+1, got, c.agreed)
+		}
+	}
+	said.Shed(now.Add(2 * time.Minute))
+	if got := said.Agreed(roster, mail.Inbox); got != 0 {
+		t.Errorf("shortages that were not repeated still agree on epoch %d", got)
+	}
+}
+
+func TestOnlyAFreshAnswerHasMailRefused(t *testing.T) {
+	o, now, section := space.NewOutlook(), time.Unix(1000, 0), address.Prefix{}
+	run := slices.Repeat([]mail.Message{{Stream: *from(1)}}, 3)
+	expect := func(when string, fit int, doubts bool) {
+		t.Helper()
+		if o.Fit(now, run) != fit || o.Doubts(now, section, from(1)) != doubts {
+			t.Errorf("%s: %d messages fit, and doubts is %v", when, o.Fit(now, run), o.Doubts(now, section, from(1)))
+		}
+	}
+	expect("at first", 3, false)
+	o.Note(section, from(1), true, false)
+	expect("after a receipt that says full", 3, true)
+	o.Answered(now, from(1), int64(delivery.SizeOf(run[:2])))
+	expect("after an answer", 2, false)
+	o.Took(from(1), stream.Size(&run[0]))
+	expect("after one message", 1, false)
+	now = now.Add(2 * time.Second)
+	expect("once the answer is old", 3, true)
+}
