@@ -41,7 +41,7 @@ func TestASectionThatAcceptedADeadSiblingGoesOnWorking(t *testing.T) {
 		t.Error("a leaver could not go")
 	}
 	off.Heal()
-	w.mustPass(t)
+	mustPass(w, t)
 	t.Log("sections in the end:", len(w.Sections()))
 }
 
@@ -63,7 +63,7 @@ func TestInboxHeadsWhoseEvidenceHasExpiredStopNoHandover(t *testing.T) {
 				before := w.Section(address.Address{})
 				plain[20].Leave()
 				w.Heal()
-				w.awaitGeneration(before.Generation+1, time.Minute)
+				awaitGeneration(w, before.Generation+1, time.Minute)
 				mustRecover(t, w, s)
 			})
 		}
@@ -119,7 +119,7 @@ func TestALeaderCannotChooseWhichOfAnAbsorbedSectionsNodesAreListed(t *testing.T
 			w := New(Setup{Seed: 1, Params: Full(), Sections: sections, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, untimed: true})
 			w.Run(15 * time.Second)
 			asker := w.ordinary("0")
-			leader := w.firstLeader(w.Section(Prefix("1").First()), 1) // of the key that has accepted
+			leader := firstLeader(w, w.Section(Prefix("1").First()), 1) // of the key that has accepted
 			hostile := slices.Concat(asker[len(asker)-6:], w.ordinary("1", leader)[:7], []*Node{leader})
 			if cheats {
 				newMole(w, leader).swallow = func(_ quorum.PublicKey, m peer.Message) bool {
@@ -138,7 +138,7 @@ func TestALeaderCannotChooseWhichOfAnAbsorbedSectionsNodesAreListed(t *testing.T
 			}
 			w.Await("full seats", time.Minute, func() bool { return len(w.Sections()[0].Roster) == 30 })
 			key := w.Sections()[0]
-			seated := w.count(key.Key, func(n *Node) bool { return slices.Contains(hostile, n) })
+			seated := w.ledger.count(key.Key, func(n *Node) bool { return slices.Contains(hostile, n) })
 			if t.Logf("the link lists %d of the 19 that asked", len(status.Census.Reserves)); 3*seated > len(key.Roster) || w.failed() {
 				t.Errorf("%d of the %d members of %v are hostile; the checks say %v", seated, len(key.Roster), key.Ref, w.violation)
 			}
@@ -158,7 +158,7 @@ func TestTheReservesOfASectionThatYieldsKeepTheirPlaces(t *testing.T) {
 	for _, n := range w.Nodes() {
 		if listed, _ := n.listing(); inStage(n, call.Reserve) {
 			reserves = append(reserves, listed)
-			w.overhear(n, func(_ *Node, m peer.Message) bool {
+			overhear(w, n, func(_ *Node, m peer.Message) bool {
 				_, vouched := m.(*peer.Vouched)
 				return !vouched
 			})

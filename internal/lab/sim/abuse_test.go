@@ -68,12 +68,12 @@ func (a abuse) run(t *testing.T, meanwhile func(*World)) suffering {
 		s.from.Connect(func(error) {})
 	}
 	w.Run(settling)
-	began, cpu := w.now, w.honestCPU()
-	w.trickle(honest, 8, a.span)
-	w.trickle(crowd, a.crowd, a.span)
+	began, cpu := w.now, honestCPU(w)
+	trickle(w, honest, 8, a.span)
+	trickle(w, crowd, a.crowd, a.span)
 	if a.busy > 0 {
 		w.Run(warming)
-		w.squeeze(a.busy)
+		w.fleet.squeeze(a.busy)
 		began = w.now
 	}
 	if meanwhile != nil {
@@ -81,28 +81,28 @@ func (a abuse) run(t *testing.T, meanwhile func(*World)) suffering {
 	}
 	w.Run(2*settling + a.span - w.now)
 	w.Drain()
-	if w.checkHeld(); w.failed() {
+	if w.holdings.checkHeld(); w.failed() {
 		t.Error(w.violation)
 	}
 	fired := a.kind == ""
-	for what := range w.attackCounts() {
+	for what := range w.enemy.counts() {
 		fired = fired || strings.HasPrefix(what, string(a.kind))
 	}
 	if !fired {
 		t.Error("the attackers never did anything")
 	}
-	return suffering{w, began, honest, w.honestCPU() - cpu}
+	return suffering{w, began, honest, honestCPU(w) - cpu}
 }
 
 // trickle has some streams send so many messages a second between them, for a while.
-func (w *World) trickle(streams []*Stream, rate float64, span time.Duration) {
+func trickle(w *World, streams []*Stream, rate float64, span time.Duration) {
 	for range int(rate * span.Seconds()) {
 		s := pick(w.dice, streams)
 		w.after(w.dice.between(0, span), func() { s.Send(1, 100) })
 	}
 }
 
-func (w *World) honestCPU() (mean time.Duration) {
+func honestCPU(w *World) (mean time.Duration) {
 	honest := slices.DeleteFunc(w.Nodes(), (*Node).Hostile)
 	for _, n := range honest {
 		mean += n.used.CPU / time.Duration(len(honest))
@@ -122,7 +122,7 @@ func (s suffering) latency(t *testing.T, after time.Duration) Latency {
 	for _, stream := range s.honest {
 		letters = append(letters, slices.DeleteFunc(slices.Clone(stream.letters), func(l *letter) bool { return l.posted < s.began+after })...)
 	}
-	latency := s.latencyOf(letters)
+	latency := latencyOf(s.World, letters)
 	t.Logf("%+v, CPU %v", latency, s.cpu.Round(time.Millisecond))
 	return latency
 }

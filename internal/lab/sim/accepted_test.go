@@ -29,7 +29,7 @@ func TestAcceptedMailLeavesASectionThatHasLostAMinority(t *testing.T) {
 				w.PowerOff(w.Members(s.from.Address)...).Heal()
 			}
 			cut.Heal()
-			recorded := func() bool { return w.recorded(w.post.letters[1]) }
+			recorded := func() bool { return w.holdings.recorded(w.post.letters[1]) }
 			if !w.runUntil(10*time.Minute, recorded) || w.failed() {
 				t.Errorf("after ten minutes the accepted message has not arrived; the nodes are %v; the checks say %v", w.stages(), w.violation)
 			}
@@ -58,7 +58,7 @@ func TestAcceptedMailArrivesAfterItsSectionIsRevived(t *testing.T) {
 	off.Heal()
 	w.Run(time.Minute)
 	w.Revive()
-	if !w.runUntil(2*time.Minute, func() bool { return w.recorded(w.post.letters[1]) }) || w.failed() {
+	if !w.runUntil(2*time.Minute, func() bool { return w.holdings.recorded(w.post.letters[1]) }) || w.failed() {
 		t.Errorf("the accepted message has not arrived; the nodes are %v; the checks say %v", w.stages(), w.violation)
 	}
 }

@@ -32,7 +32,7 @@ func (w *World) anchors() []*Node {
 }
 
 // joinAt starts a newcomer whose endpoint is an IP address.
-func (w *World) joinAt(endpoint string) *Node {
+func joinAt(w *World, endpoint string) *Node {
 	n := w.addNode(quorum.NewSecret(w.dice.seed()), endpoint, w.pool.NewMemory())
 	n.Start()
 	return n
@@ -49,13 +49,13 @@ func (n *Node) listing() (chain.Node, bool) {
 	return status.Census.Find(n.Contact.Key)
 }
 
-func (w *World) awaitPlace(n *Node, limit time.Duration) chain.Node {
+func awaitPlace(w *World, n *Node, limit time.Duration) chain.Node {
 	w.Await("a place", limit, func() bool { return placed(n) })
 	node, _ := n.listing()
 	return node
 }
 
-func (w *World) awaitEviction(at chain.Node) {
+func awaitEviction(w *World, at chain.Node) {
 	w.Await("an eviction", 2*time.Minute, func() bool { return !w.lists(at) })
 }
 
@@ -86,7 +86,7 @@ func TestAVolunteerIsToldTrulyHowLongItsTicketTakes(t *testing.T) {
 			t.Errorf("with %v left it is %s, and says %+v", left, status.Stage, a)
 		}
 	}
-	node := w.awaitPlace(n, time.Hour)
+	node := awaitPlace(w, n, time.Hour)
 	if took := w.now - start; took < 4*time.Hour || node.Expires.Sub(w.Now()).Round(time.Hour) != 7*24*time.Hour {
 		t.Errorf("after %v it is listed until %v", took, node.Expires)
 	}
@@ -94,7 +94,7 @@ func TestAVolunteerIsToldTrulyHowLongItsTicketTakes(t *testing.T) {
 	w.Await("the founders' tickets", 20*time.Minute, func() bool {
 		return !slices.ContainsFunc(w.Nodes(), func(n *Node) bool { return n.admission().Expires.IsZero() })
 	})
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestAVolunteerSeesWhatItIsWaitingFor(t *testing.T) {
@@ -106,12 +106,12 @@ func TestAVolunteerSeesWhatItIsWaitingFor(t *testing.T) {
 			t.Errorf("it says %+v, and not that it awaits %q", a, want)
 		}
 	}
-	v6, closed := w.joinAt("[2001:db8::1]:1"), w.joinAt("198.51.100.9:1")
-	delete(w.listeners, closed.Contact.Endpoint)
+	v6, closed := joinAt(w, "[2001:db8::1]:1"), joinAt(w, "198.51.100.9:1")
+	delete(w.fabric.listeners, closed.Contact.Endpoint)
 	down := w.Kill(w.anchors()[:2]...)
 	var household []*Node
 	for port := range quick.Slots + 1 {
-		household = append(household, w.joinAt(fmt.Sprint("198.51.100.1:", port+1)))
+		household = append(household, joinAt(w, fmt.Sprint("198.51.100.1:", port+1)))
 	}
 	w.Run(2 * quick.DialBack)
 	sees(v6, call.AwaitsIPv4, 0, 0)
@@ -129,7 +129,7 @@ func TestAVolunteerSeesWhatItIsWaitingFor(t *testing.T) {
 	for _, n := range []*Node{v6, closed, household[0]} {
 		n.Crash()
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestOneHostileAnchorOfFourStopsNoJoin(t *testing.T) {
@@ -176,9 +176,9 @@ func TestOneHostileAnchorOfFourStopsNoJoin(t *testing.T) {
 				return !slices.ContainsFunc(newcomers, func(n *Node) bool { return n.admission().Expires.IsZero() })
 			})
 			for _, n := range newcomers {
-				w.awaitPlace(n, time.Minute)
+				awaitPlace(w, n, time.Minute)
 			}
-			w.mustPass(t)
+			mustPass(w, t)
 		})
 	}
 }
@@ -192,7 +192,7 @@ func TestAnAnchorRemembersEverySlotThatItHasSignedFor(t *testing.T) {
 	for _, anchor := range w.anchors() {
 		anchor.drag = time.Second
 	}
-	first := w.joinAt("198.51.100.1:1")
+	first := joinAt(w, "198.51.100.1:1")
 	for range 5000 {
 		if w.Run(50 * time.Millisecond); !first.admission().Expires.IsZero() {
 			break
@@ -205,12 +205,12 @@ func TestAnAnchorRemembersEverySlotThatItHasSignedFor(t *testing.T) {
 	off := w.PowerOff(w.anchors()...)
 	w.anchors()[0].Wipe() // and one may forget
 	off.Heal()
-	second := w.joinAt("198.51.100.1:2")
+	second := joinAt(w, "198.51.100.1:2")
 	if w.Run(2 * limits.DialBack); !placed(first) || second.admission().Awaits != call.AwaitsSlot {
 		t.Errorf("the first has %+v, and the second %+v", first.admission(), second.admission())
 	}
 	second.Crash()
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestANodeReturnsToItsPlaceWithTheSameTicket(t *testing.T) {
@@ -218,11 +218,11 @@ func TestANodeReturnsToItsPlaceWithTheSameTicket(t *testing.T) {
 	w := ticketed(quick, Section{Prefix("0"), 7}, Section{Prefix("1"), 7})
 	w.Load(4, 1, 25*time.Minute)
 	n := w.Join()
-	at := w.awaitPlace(n, quick.DialBack+time.Minute)
+	at := awaitPlace(w, n, quick.DialBack+time.Minute)
 	returns := func(after string, limit time.Duration) {
 		t.Helper()
 		w.Await("its return after "+after, limit, func() bool { return w.lists(at) })
-		again := w.awaitPlace(n, time.Minute)
+		again := awaitPlace(w, n, time.Minute)
 		if !samePlace(at, again) {
 			t.Fatalf("after %s it is %+v, and not %+v; %v", after, again, at, w.violation)
 		}
@@ -239,13 +239,13 @@ func TestANodeReturnsToItsPlaceWithTheSameTicket(t *testing.T) {
 	}
 	for range 2 {
 		cut := w.Partition(n)
-		w.awaitEviction(at)
+		awaitEviction(w, at)
 		cut.Heal()
 		returns("an eviction", 30*time.Second)
 	}
 
 	off := w.PowerOff(n)
-	w.awaitEviction(at)
+	awaitEviction(w, at)
 	n.Wipe()
 	off.Heal()
 	returns("the loss of its disk", 30*time.Second)
@@ -258,11 +258,11 @@ func TestANodeReturnsToItsPlaceWithTheSameTicket(t *testing.T) {
 		t.Error("it has come back without a rest")
 	}
 	returns("leaving", 4*time.Minute)
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 // flout has some nodes flout the rules of admission: they run the honest code, but under a revision of their own, in which the network is open.
-func (w *World) flout(nodes ...*Node) {
+func flout(w *World, nodes ...*Node) {
 	open := w.draft(func(t *chain.Terms) { t.Admission, t.Retires = nil, t.Expires })
 	w.rivals = append(w.rivals, must(w.Network.Revise(&open)))
 	honest := w.draft(func(t *chain.Terms) { t.Retires = t.Expires })
@@ -288,7 +288,7 @@ func TestACapturedSectionSeatsNoInventedNodeByAMerge(t *testing.T) {
 			w := New(Setup{Seed: 1, Params: Small(), Limits: brief, Latency: 50 * time.Millisecond, Sections: sections})
 			healthy := w.anchors()[0].home().Prefix(1)
 			captured := w.Members(healthy.Sibling().First())
-			w.flout(append(slices.Clone(captured), w.Members(healthy.First())[accomplice])...)
+			flout(w, append(slices.Clone(captured), w.Members(healthy.First())[accomplice])...)
 			w.Run(3 * time.Second)
 			captured[0].Leave()
 			captured[1].Leave()
@@ -325,13 +325,13 @@ func TestAHostileThirdAdmitsNobodyWithoutATicketOfItsOwnForThatPlace(t *testing.
 		return false
 	}
 	holder := w.Join()
-	at := w.awaitPlace(holder, quick.DialBack+time.Minute)
+	at := awaitPlace(w, holder, quick.DialBack+time.Minute)
 	w.Run(5 * time.Minute) // in which the first nodes, who have no tickets, displace each other
 	holder.Crash()
-	w.awaitEviction(at)
+	awaitEviction(w, at)
 	w.Run(time.Minute)
-	leader := w.firstLeader(z.key(), 0)
-	w.flout(append(slices.DeleteFunc(w.Members(at.Address), func(n *Node) bool { return n == leader })[:2], leader)...)
+	leader := firstLeader(w, z.key(), 0)
+	flout(w, append(slices.DeleteFunc(w.Members(at.Address), func(n *Node) bool { return n == leader })[:2], leader)...)
 	invented, knock := z.puppet()
 	thief, _ := z.puppet()
 	holder.hostile = true
@@ -398,7 +398,7 @@ func TestSeatsEndWithTheirTicketsUnderLoad(t *testing.T) {
 	if t.Logf("%d nodes have had %d places by ticket, and then %d", len(counted), before, len(places)); len(places) < max(2*len(counted), before)+5 {
 		t.Error("too few seats have ended")
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 var (
@@ -427,7 +427,7 @@ func TestSixteenAddressesAgainstAChosenSection(t *testing.T) {
 	w := New(setup)
 	target, mine := address.Address(w.dice.seed()), map[*Node]bool{}
 	for i := range addresses * setup.Limits.Slots {
-		mine[w.joinAt(fmt.Sprintf("198.51.100.%d:%d", i%addresses, 1+i/addresses))] = true
+		mine[joinAt(w, fmt.Sprintf("198.51.100.%d:%d", i%addresses, 1+i/addresses))] = true
 	}
 	worst, fewest := 0.0, sections
 	honest := func(n *Node) bool { return n != nil && !mine[n] && !n.anchor && n.fit() && !n.leaving }
@@ -451,7 +451,7 @@ func TestSixteenAddressesAgainstAChosenSection(t *testing.T) {
 		for range 36 {
 			w.Run(10 * time.Second)
 			key := w.Section(target)
-			worst = max(worst, float64(w.count(key.Key, func(n *Node) bool { return mine[n] }))/float64(len(key.Roster)))
+			worst = max(worst, float64(w.ledger.count(key.Key, func(n *Node) bool { return mine[n] }))/float64(len(key.Roster)))
 		}
 		if fewest = min(fewest, len(w.Sections())); tenth%10 == 0 {
 			listed := 0
@@ -472,23 +472,23 @@ func TestANodeThatLosesItsDiskAfterARevisionGetsItsTicketBack(t *testing.T) {
 	t.Parallel()
 	w := ticketed(quick, Section{Prefix("0"), 7}, Section{Prefix("1"), 7})
 	n := w.Join()
-	at := w.awaitPlace(n, quick.DialBack+time.Minute)
-	w.publish(n, func(terms *chain.Terms) {
+	at := awaitPlace(w, n, quick.DialBack+time.Minute)
+	publish(w, n, func(terms *chain.Terms) {
 		terms.Retires = w.Now().Add(quick.Lifetime)
 		if err := ticket.Deal(terms, quick, w.dice.seed()); err != nil {
 			t.Fatal(err)
 		}
 	})
-	w.awaitRevision(time.Minute)
+	awaitRevision(w, time.Minute)
 	off := w.PowerOff(n)
-	w.awaitEviction(at)
+	awaitEviction(w, at)
 	n.Wipe()
 	off.Heal()
 	w.Await("its return", 30*time.Second, func() bool { return w.lists(at) })
-	if again := w.awaitPlace(n, time.Minute); !samePlace(at, again) {
+	if again := awaitPlace(w, n, time.Minute); !samePlace(at, again) {
 		t.Errorf("it is %+v, and not %+v", again, at)
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 // No handover follows the revision, and nobody restarts.
@@ -496,16 +496,16 @@ func TestANewAnchorIssuesTicketsOnceARevisionNamesIt(t *testing.T) {
 	t.Parallel()
 	w := ticketed(quick, Section{Prefix("0"), 7}, Section{Prefix("1"), 7})
 	heir := w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return !n.anchor })]
-	name := w.appoint(heir)
+	name := appoint(w, heir)
 	w.Run(time.Minute)
-	w.publish(heir, func(terms *chain.Terms) {
+	publish(w, heir, func(terms *chain.Terms) {
 		name(terms)
 		terms.Retires = w.Now().Add(quick.Lifetime)
 		if err := ticket.Deal(terms, quick, w.dice.seed()); err != nil {
 			t.Fatal(err)
 		}
 	})
-	w.awaitRevision(time.Minute)
-	w.awaitPlace(w.Join(), quick.DialBack+time.Minute)
-	w.mustPass(t)
+	awaitRevision(w, time.Minute)
+	awaitPlace(w, w.Join(), quick.DialBack+time.Minute)
+	mustPass(w, t)
 }

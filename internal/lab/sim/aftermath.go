@@ -13,18 +13,19 @@ const maxAim = 12
 // Every section must then hand over to a new key, take and deliver mail under it, and let all its mail be read.
 // The harm may lie in wait until a handover, or until the attackers' own votes are missing.
 func (w *World) Outlive() Result {
-	return w.finish(w.dismiss, w.Rest, w.handOverEverywhere, w.Rest, w.writeEverywhere, w.Drain, w.checkHeld, w.readAll, w.checkLimits)
+	return w.finish(w.enemy.dismiss, w.Rest, w.handOverEverywhere, w.Rest, w.writeEverywhere, w.Drain,
+		w.holdings.checkHeld, w.readAll, w.holdings.checkLimits)
 }
 
 // dismiss crashes every hostile node that a section still counts against itself.
-func (w *World) dismiss() {
-	for _, n := range w.nodes {
+func (en *enemy) dismiss() {
+	for _, n := range en.w.nodes {
 		if n.attacking() && !n.gone {
 			n.Crash()
 			n.dismissed = true
 		}
 	}
-	w.enemy.dismissed = w.now
+	en.w.enemy.dismissed = en.w.now
 }
 
 // handOverEverywhere sends a newcomer to each section that has kept its key since the attackers went.
@@ -45,14 +46,14 @@ func (w *World) handOverEverywhere() {
 func (w *World) writeEverywhere() {
 	var apps []*App
 	for _, head := range w.ledger.heads {
-		apps = append(apps, w.appUnder(head.Prefix.Shorten(maxAim)))
+		apps = append(apps, appUnder(w, head.Prefix.Shorten(maxAim)))
 	}
 	for i, a := range apps {
 		a.Open(apps[(i+1)%len(apps)]).Send(1, 0)
 	}
 }
 
-func (w *World) appUnder(prefix address.Prefix) *App {
+func appUnder(w *World, prefix address.Prefix) *App {
 	for _, a := range w.apps {
 		if prefix.Contains(a.Address) {
 			return a

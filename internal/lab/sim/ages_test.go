@@ -196,7 +196,7 @@ func TestAPartitionOfThreeWeeks(t *testing.T) {
 	a.Drain()
 	recorded.Send(1, 100)
 	last := recorded.letters[len(recorded.letters)-1]
-	for !a.recorded(last) && !a.failed() {
+	for !a.holdings.recorded(last) && !a.failed() {
 		a.Run(time.Millisecond)
 	}
 	cut := a.Partition(a.Members(recorded.to.Address)...)

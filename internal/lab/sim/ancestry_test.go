@@ -12,7 +12,7 @@ import (
 )
 
 // ancestryHolders counts the running nodes, anywhere, that hold a section's whole ancestry.
-func (w *World) ancestryHolders(prefix string) (holders int) {
+func ancestryHolders(w *World, prefix string) (holders int) {
 	for _, n := range w.Nodes() {
 		v := w.archived(n)
 		if _, gap := v.Gap(v.Head(Prefix(prefix).First()).Ref); !gap && v.Head(Prefix(prefix).First()).Generation > 100 {
@@ -37,7 +37,7 @@ func TestTheAncestrySurvivesCrashesOfOneMinorityAfterAnother(t *testing.T) {
 				victim = "0"
 			}
 			old, began := w.ordinary(victim), w.now
-			t.Log("holders at first:", w.ancestryHolders(victim))
+			t.Log("holders at first:", ancestryHolders(w, victim))
 			for _, size := range []int{2, 2, 2, 1} {
 				wave := old[:size]
 				old = old[size:]
@@ -54,7 +54,7 @@ func TestTheAncestrySurvivesCrashesOfOneMinorityAfterAnother(t *testing.T) {
 				}
 			}
 			w.Run(10 * time.Minute)
-			if w.ancestryHolders(victim) == 0 || w.failed() {
+			if ancestryHolders(w, victim) == 0 || w.failed() {
 				t.Errorf("ten minutes later no node of the network holds the section's ancestry; the checks say %v", w.violation)
 			}
 		}
@@ -118,7 +118,7 @@ func TestTheAncestrySurvivesOneMinorityAfterTwoSplits(t *testing.T) {
 			w.Run(10 * time.Minute)
 			for _, prefix := range []string{"100", "101"} {
 				if !slices.ContainsFunc(w.Members(Prefix(prefix).First()), func(n *Node) bool { return w.rooted(n, Prefix(prefix)) }) || w.failed() {
-					t.Errorf("ten minutes later no member of %s holds its ancestry, though %d other nodes do; the checks say %v", prefix, w.ancestryHolders(prefix), w.violation)
+					t.Errorf("ten minutes later no member of %s holds its ancestry, though %d other nodes do; the checks say %v", prefix, ancestryHolders(w, prefix), w.violation)
 				}
 			}
 		}
@@ -142,7 +142,7 @@ func TestTheAncestrySurvivesARollingWipe(t *testing.T) {
 			return ok && status.Ready()
 		})
 	}
-	if holders := w.ancestryHolders(""); holders != 4 || w.failed() {
+	if holders := ancestryHolders(w, ""); holders != 4 || w.failed() {
 		t.Errorf("%d of four hold the section's ancestry; the checks say %v", holders, w.violation)
 	}
 }

@@ -81,7 +81,7 @@ func (w *World) resend() time.Duration {
 // NewApp makes an application with an address under a prefix, knowing only the network file and a few nodes.
 // Each bit of the prefix doubles the keys that it must try.
 func (w *World) NewApp(under address.Prefix) *App {
-	config := appConfig{resend: w.resend(), from: caller{w.clientHost(), w.newPlace()}}
+	config := appConfig{resend: w.resend(), from: caller{w.fleet.clientHost(), w.fabric.newPlace()}}
 	for config.secret == nil || !under.Contains(mail.AddressOf(config.secret.Public())) {
 		config.secret = quorum.NewSecret(w.dice.seed())
 	}
@@ -96,7 +96,7 @@ func (w *World) NewApp(under address.Prefix) *App {
 func (w *World) settledApp(secret *quorum.Secret, at place) *App {
 	section := w.ledger.genesis.Section(mail.AddressOf(secret.Public()))
 	return w.openApp(appConfig{
-		secret: secret, resend: w.resend(), from: caller{w.clientHost(), at},
+		secret: secret, resend: w.resend(), from: caller{w.fleet.clientHost(), at},
 		keys: []*chain.Key{section.Key}, censuses: []*chain.Census{section.Census},
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 // enemy is the record of all attacks in a run.
 type enemy struct {
+	w         *World
 	machines  []*attack.Machine // one for each life of each attacker
 	forked    []chain.Ref
 	besieged  bool
@@ -33,21 +34,21 @@ func cargoOf(message peer.Message) (sum uint32, ok bool) {
 	return 0, false
 }
 
-func (e *enemy) handle(frame []byte) {
-	if e.cargo == nil {
-		e.cargo = map[uint32]bool{}
+func (en *enemy) handle(frame []byte) {
+	if en.cargo == nil {
+		en.cargo = map[uint32]bool{}
 	}
 	messages, _ := peer.Decode(frame)
 	for _, m := range messages {
 		if sum, ok := cargoOf(m); ok {
-			e.cargo[sum] = true
+			en.cargo[sum] = true
 		}
 	}
 }
 
-func (e *enemy) handled(m peer.Message) bool {
+func (en *enemy) handled(m peer.Message) bool {
 	sum, ok := cargoOf(m)
-	return ok && e.cargo[sum]
+	return ok && en.cargo[sum]
 }
 
 // measurePaths notes how far packets have come. Under attack the application has often moved on by then. Or no
@@ -74,44 +75,25 @@ func (l *lane) measurePaths(to *Node, frame []byte) {
 // firstAttackers is how many of the kinds a plain draw chooses from.
 const firstAttackers = 7
 
-// attacks returns a fault for each kind of attacker.
-func attacks() (faults []fault) {
-	for _, kind := range attack.Kinds() {
-		faults = append(faults, fault{string(kind), 0.5, 2, func(w *World, _ time.Duration) { w.recruit(kind) }})
-	}
-	return faults
-}
-
-// recruit turns as many members of one section as the assumptions allow, or fewer.
-func (w *World) recruit(kind attack.Kind) {
-	var group []*Node
-	for _, n := range shuffled(w.dice, w.members(pick(w.dice, w.ledger.heads).Key)) {
-		if w.corruptible(n) && (len(group) == 0 || w.dice.chance(0.9)) {
-			w.allowance--
-			n.hostile, group = true, append(group, n)
-		}
-	}
-	w.Attack(kind, group...)
-}
-
 // Attack restarts nodes as attackers for the rest of the run. They pool their keys.
 func (w *World) Attack(kind attack.Kind, group ...*Node) {
 	for _, n := range group {
-		w.order(n, kind, group)
+		w.enemy.order(n, kind, group)
 		n.stop(false)
 		n.Start()
 	}
 }
 
 // order gives a node one more attack, which it begins when it next starts.
-func (w *World) order(n *Node, kind attack.Kind, group []*Node) {
+func (en *enemy) order(n *Node, kind attack.Kind, group []*Node) {
+	w := en.w
 	order := attack.Order{Kind: kind}
 	for _, fellow := range group {
 		order.Group = append(order.Group, fellow.secret.Seed())
 	}
 	if kind == attack.OldKeyFork {
 		status, _ := n.Status()
-		order.OldKey = w.expiredKey(status.Ref)
+		order.OldKey = en.expiredKey(status.Ref)
 		order.OldSecrets = attack.Seeds(w.ledger.genesis.Secrets(order.OldKey)...)
 		w.enemy.forked = append(w.enemy.forked, order.OldKey.Ref(w.Network))
 	}
@@ -136,7 +118,8 @@ func (w *World) expired(key *chain.Key) bool {
 
 // expiredKey picks an ancestor of a key that has expired.
 // Stale parties still hold the newest such, and newcomers the oldest.
-func (w *World) expiredKey(of chain.Ref) *chain.Key {
+func (en *enemy) expiredKey(of chain.Ref) *chain.Key {
+	w := en.w
 	var expired []*chain.Key
 	for _, step := range w.ledger.genesis.Section(of.Prefix.First()).Steps() {
 		if step.Parent.Prefix.Covers(of.Prefix) && w.expired(&step.Parent) {
@@ -159,10 +142,10 @@ func (n *Node) arm(config core.Config, store kv.Store, machine core.Machine) cor
 	return attacker
 }
 
-// attackCounts sums what the attackers have counted, under names such as "forge: parcels".
-func (w *World) attackCounts() map[string]int {
+// counts sums what the attackers have counted, under names such as "forge: parcels".
+func (en *enemy) counts() map[string]int {
 	var sum Figures
-	for _, machine := range w.enemy.machines {
+	for _, machine := range en.w.enemy.machines {
 		for kind, counts := range machine.Counts() {
 			for what, n := range counts {
 				sum.countAttack(string(kind)+": "+what, int(n))
@@ -173,18 +156,19 @@ func (w *World) attackCounts() map[string]int {
 }
 
 // checkBreaches fails the run if an attacker has seen something of its own get through.
-func (w *World) checkBreaches() {
-	for _, machine := range w.enemy.machines {
+func (en *enemy) checkBreaches() {
+	for _, machine := range en.w.enemy.machines {
 		if kind, ok := machine.Breach(); ok && (kind == attack.Equivocate || kind == attack.Withhold) {
-			w.fail(Durable, "two messages were certified under one number")
+			en.w.fail(Durable, "two messages were certified under one number")
 		} else if ok {
-			w.fail(Genuine, "honest members signed for something false from the attacker %s", kind)
+			en.w.fail(Genuine, "honest members signed for something false from the attacker %s", kind)
 		}
 	}
 }
 
 // checkForks checks that honest nodes report each fork that was offered, and no other.
-func (w *World) checkForks() {
+func (en *enemy) checkForks() {
+	w := en.w
 	var offered []chain.Ref // a forker that gave up may have done so before it had said a word
 	for _, n := range w.nodes {
 		for _, order := range n.orders {

@@ -131,7 +131,7 @@ func TestHowFarTheHarmOfNineInTwentyFiveSpreads(t *testing.T) {
 			for i, n := range group {
 				for _, kind := range c.kinds {
 					if i == 0 || gainsByNumbers(kind) {
-						f.order(n, kind, group)
+						f.enemy.order(n, kind, group)
 					}
 				}
 				n.relaunch()
@@ -294,7 +294,7 @@ func (f fallen) impersonateTo(t *testing.T, target address.Prefix, chosen func(*
 			if f.twice {
 				trails = f.trailsApart(victim.Key.Prefix, fake)
 			}
-			members := f.members(victim.Key)
+			members := f.ledger.members(victim.Key)
 			for seat, n := range members {
 				for i := 0; i < len(trails) && chosen(n); i++ {
 					// Only a fellow can make a node read a trail unasked, so the attacker is lent a seat.

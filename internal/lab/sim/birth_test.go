@@ -25,7 +25,7 @@ func TestALeaderCannotDateAKeyBeyondWhatOtherSectionsAccept(t *testing.T) {
 			s.Send(1, 100)
 			w.Run(15 * time.Second)
 			first := w.Section(s.to.Address)
-			z := newMole(w, w.firstLeader(first, 0))
+			z := newMole(w, firstLeader(w, first, 0))
 			config := agreement.Config{Domain: w.Network.Domain, Key: first.Ref.ID, Generation: first.Generation, Roster: first.Roster, Secret: z.node.secret}
 			z.mute = func(m peer.Message) bool {
 				var p successor.Proposal
@@ -37,7 +37,7 @@ func TestALeaderCannotDateAKeyBeyondWhatOtherSectionsAccept(t *testing.T) {
 				return false
 			}
 			w.ordinary("0", z.node)[0].Leave()
-			w.awaitGeneration(first.Generation+1, time.Minute)
+			awaitGeneration(w, first.Generation+1, time.Minute)
 			z.node.Crash()
 			w.Run(time.Second)
 			s.Send(1, 100)

@@ -31,7 +31,8 @@ func describeBox(e *stream.Entry) string {
 }
 
 // checkBoxes checks that each of a node's boxes has the messages that it says it has.
-func (w *World) checkBoxes(n *Node) {
+func (h *holdings) checkBoxes(n *Node) {
+	w := h.w
 	if n.hostile || len(n.disk.open) > 0 {
 		return
 	}
@@ -64,13 +65,14 @@ func (w *World) checkBoxes(n *Node) {
 }
 
 // checkTidy checks that a network that is left alone, with all its mail acknowledged, comes to hold none.
-func (w *World) checkTidy() {
+func (h *holdings) checkTidy() {
+	w := h.w
 	for end := w.now + tidyLimit; !w.failed(); w.Run(30 * time.Second) {
-		w.attend()
+		w.operator.attend()
 		problem := ""
 		for _, n := range w.Nodes() {
-			if w.checkBoxes(n); problem == "" && !n.hostile {
-				problem = w.untidy(n)
+			if h.checkBoxes(n); problem == "" && !n.hostile {
+				problem = h.untidy(n)
 			}
 		}
 		if problem == "" {
@@ -82,19 +84,19 @@ func (w *World) checkTidy() {
 	}
 }
 
-func (w *World) untidy(n *Node) string {
+func (h *holdings) untidy(n *Node) string {
 	status, _ := n.Status()
 	if !status.Key.Roster.Has(n.Contact.Key) {
 		return ""
 	}
 	_, boxes := n.storedBoxes()
 	for _, e := range boxes {
-		_, unread := w.post.byName[e.Stream]
+		_, unread := h.w.post.byName[e.Stream]
 		switch {
 		case e.Empty():
 		case !status.Key.Prefix.Contains(e.Slot()):
 			return fmt.Sprintf("%v of %v has another section's %s", n, status.Ref, describeBox(e))
-		case e.Held() > 0 && (e.Box == mail.Outbox || !unread && w.acknowledged(n, e)):
+		case e.Held() > 0 && (e.Box == mail.Outbox || !unread && h.acknowledged(n, e)):
 			return fmt.Sprintf("%v of %v has %s", n, status.Ref, describeBox(e))
 		}
 	}
@@ -102,13 +104,13 @@ func (w *World) untidy(n *Node) string {
 }
 
 // acknowledged reports whether all of a person's devices have acknowledged the first message in an inbox.
-func (w *World) acknowledged(n *Node, e *stream.Entry) bool {
+func (h *holdings) acknowledged(n *Node, e *stream.Entry) bool {
 	ledger, _ := n.storedBoxes()
 	first := ledger.First(e, 0, e.Head.Number, 1)[0]
-	for _, p := range w.people {
+	for _, p := range h.w.people.all {
 		if p.address == e.Stream.Recipient {
 			for _, d := range p.devices {
-				if !d.flushed[w.noteIn(&first)] {
+				if !d.flushed[h.w.people.noteIn(&first)] {
 					return false
 				}
 			}
@@ -116,4 +118,28 @@ func (w *World) acknowledged(n *Node, e *stream.Entry) bool {
 		}
 	}
 	return false
+}
+
+// checkHeld checks that the sections as they now stand hold all mail that was not acknowledged.
+func (h *holdings) checkHeld() {
+	w := h.w
+	var missing *letter
+	held := func() bool {
+		for _, l := range w.post.letters {
+			if missing = l; l.stream.cheat == nil && l.Number() > l.stream.acked && !h.recorded(l) {
+				return false
+			}
+		}
+		return true
+	}
+	if !w.runUntil(Deadline, held) {
+		w.fail(Durable, "no quorum of %v holds message %d of %v", w.Section(missing.Stream.Recipient).Ref,
+			missing.Number(), missing.stream)
+	}
+}
+
+// recorded reports whether a quorum of the recipient's section, counting liars, has a letter in its inbox.
+func (h *holdings) recorded(l *letter) bool {
+	key := h.w.Section(l.Stream.Recipient)
+	return 3*h.w.ledger.count(key.Key, func(n *Node) bool { return n.hostile || n.holds(l) }) > 2*len(key.Roster)
 }

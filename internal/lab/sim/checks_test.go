@@ -41,13 +41,13 @@ func TestANodeThatHoldsTooMuchIsCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := fourSmallSections()
 			w.Run(time.Second)
-			w.checkLimits()
+			w.holdings.checkLimits()
 			if w.failed() {
 				t.Fatal(w.violation)
 			}
 			fault(w.nodes[3])
 			w.Run(20 * time.Second)
-			w.checkLimits()
+			w.holdings.checkLimits()
 			mustBreak(t, w, Bounded)
 		})
 	}

@@ -82,7 +82,7 @@ func (w *World) together(open func()) {
 	open()
 	builds := w.unbuilt
 	w.unbuilt = nil
-	inParallel(len(builds), w.threads(), func(i int) { builds[i]() })
+	inParallel(len(builds), w.scheduler.threads(), func(i int) { builds[i]() })
 }
 
 func (c *client) input(inputs ...clientcore.Input) {
@@ -211,21 +211,8 @@ func (c *client) conclude(result clientcore.Result) {
 // Without one, an application could not find a network in which every node that it knew had been replaced.
 const bootstrap = "bootstrap"
 
-// nodeAt returns the node that serves an API, if any. Of twins, it is the first.
-func (w *World) nodeAt(api string) *Node {
-	for i := len(w.nodes) - 1; api == bootstrap && i >= 0; i-- {
-		if n := w.nodes[i]; n.Up() && !n.hostile {
-			return n
-		}
-	}
-	if listeners := w.listeners[api]; len(listeners) > 0 {
-		return listeners[0]
-	}
-	return nil
-}
-
 func (c *client) start(request clientcore.Call, asked time.Duration) {
-	node := c.host.w.nodeAt(request.To.API)
+	node := c.host.w.fabric.nodeAt(request.To.API)
 	if node == nil {
 		c.input(clientcore.Answer{Call: request.ID, Err: errDisconnected})
 		return

@@ -38,13 +38,13 @@ func newCrowd(t *testing.T, disk int64, nodes int, prefixes ...string) *crowd {
 // add returns the device of a new person under a prefix.
 func (c *crowd) add(prefix string) *device {
 	for {
-		p := c.newPerson(1)
+		p := c.people.add(1)
 		if Prefix(prefix).Contains(p.address) {
 			c.devices = append(c.devices, p.devices[0])
 			return p.devices[0]
 		}
 		p.devices[0].life.kill()
-		c.people = c.people[:len(c.people)-1]
+		c.people.all = c.people.all[:len(c.people.all)-1]
 	}
 }
 
@@ -98,7 +98,7 @@ func (c *crowd) restoreClosed(d *device) {
 
 func (c *crowd) settle() {
 	c.t.Helper()
-	if result := c.World.finish(c.settlePeople); !result.Passed() {
+	if result := c.World.finish(c.people.settle); !result.Passed() {
 		c.t.Fatal(result.Violation, result.Raised)
 	}
 }
@@ -129,7 +129,7 @@ func TestAFullSectionForgetsItsOldestStreams(t *testing.T) {
 			c.must(c.Now().Sub(room.Remembers) >= 48*c.hour, "on day %d: %+v", day, room)
 			c.must(room.Remembers.IsZero() || day > 2, "a section with room has closed streams: %+v", room)
 		}
-		t.Logf("day %d: %d notes, %d boxes, %d KiB apart from the chain, %+v", day, len(c.notes), boxes, disk>>10, rooms[0])
+		t.Logf("day %d: %d notes, %d boxes, %d KiB apart from the chain, %+v", day, len(c.people.notes), boxes, disk>>10, rooms[0])
 		if day <= 8 { // by when the inboxes are full too
 			level = max(level, disk)
 		}

@@ -43,7 +43,7 @@ func TestAHostileCrewDelaysNoMailBeyondItsDeadline(t *testing.T) {
 			w.Attack(kind, members[:third]...)
 			w.Run(span)
 			w.Drain()
-			if w.checkHeld(); w.failed() {
+			if w.holdings.checkHeld(); w.failed() {
 				t.Error(w.violation)
 			}
 			suffering{World: w, honest: streams}.latency(t, 0)

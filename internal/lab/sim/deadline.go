@@ -27,8 +27,9 @@ const (
 	lull = 10 * time.Second
 )
 
-// troubles is when things were last wrong. Each entry of the ledger has that for its own section.
-type troubles struct {
+// deadlines knows when things were last wrong. Each entry of the ledger has that for its own section.
+type deadlines struct {
+	w      *World
 	calm   time.Duration // anywhere
 	stormy time.Duration // with the weather
 	// adrift is when each stream's sender last needed the anchors during any outage.
@@ -39,49 +40,52 @@ type troubles struct {
 }
 
 // audit checks P4 every second.
-func (w *World) audit() {
-	w.reassure()
-	troubled := w.survey()
+func (dl *deadlines) audit() {
+	w := dl.w
+	w.operator.reassure()
+	troubled := dl.survey()
 	for _, s := range w.post.streams {
 		l := s.overdue()
 		if l == nil {
 			continue
 		}
 		if s.from.away || troubled && !s.from.homeLive() {
-			w.adrift[s] = w.now
+			dl.adrift[s] = w.now
 		}
-		if w.late(l) {
+		if dl.late(l) {
 			w.fail(Timely, "message %d of %v, posted at %v, has not arrived, and has met no outage since %v; accepted %d, sections %v to %v",
-				l.Number(), s, l.posted, w.lastMet(s), s.accepted, w.Section(s.from.Address).Ref, w.Section(s.to.Address).Ref)
+				l.Number(), s, l.posted, dl.lastMet(s), s.accepted, w.Section(s.from.Address).Ref,
+				w.Section(s.to.Address).Ref)
 		}
 	}
-	w.checkBreaches()
-	w.after(time.Second, w.audit)
+	w.enemy.checkBreaches()
+	w.after(time.Second, dl.audit)
 }
 
-func (w *World) late(l *letter) bool {
-	return w.now-l.posted > Deadline && w.now-w.lastMet(l.stream) > Deadline
+func (dl *deadlines) late(l *letter) bool {
+	return dl.w.now-l.posted > Deadline && dl.w.now-dl.lastMet(l.stream) > Deadline
 }
 
 // survey notes what is wrong at this moment, and reports whether anything is.
-func (w *World) survey() (troubled bool) {
-	excused := w.excused()
-	if len(w.outages) == 0 && len(excused) == 0 && w.stalled() == nil {
-		if w.now-w.calm >= lull {
-			w.whole = w.now
+func (dl *deadlines) survey() (troubled bool) {
+	w := dl.w
+	excused := w.operator.excused()
+	if len(w.outages) == 0 && len(excused) == 0 && w.ledger.stalled() == nil {
+		if w.now-dl.calm >= lull {
+			dl.whole = w.now
 		}
 		return false
 	}
-	w.calm = w.now
-	if params := &w.Network.Params; w.now-w.whole >= params.Lifetime-params.Renewal {
-		w.outlasted = w.Now()
+	dl.calm = w.now
+	if params := &w.Network.Params; w.now-dl.whole >= params.Lifetime-params.Renewal {
+		dl.outlasted = w.Now()
 	}
-	if w.weather != (Weather{}) {
-		w.stormy = w.now
+	if w.fabric.weather != (Weather{}) {
+		dl.stormy = w.now
 	}
 	for _, head := range w.ledger.heads {
 		lapsed := slices.ContainsFunc(excused, func(l lapse) bool { return l.section.Overlaps(head.Prefix) })
-		if _, working := w.side(head); lapsed || !working {
+		if _, working := dl.side(head); lapsed || !working {
 			head.troubled = w.now
 		}
 	}
@@ -89,34 +93,35 @@ func (w *World) survey() (troubled bool) {
 }
 
 // disturb starts the time again for messages that pass through the sections of some nodes.
-func (w *World) disturb(nodes []*Node) {
-	w.calm = w.now
+func (dl *deadlines) disturb(nodes []*Node) {
+	w := dl.w
+	dl.calm = w.now
 	struck := map[*Node]bool{}
 	for _, n := range nodes {
 		struck[w.byKey[n.Contact.Key]] = true // a twin has its original's seat
 	}
 	for _, head := range w.ledger.heads {
-		seated := func(e *entry) bool { return w.count(e.Key, func(n *Node) bool { return struck[n] }) > 0 }
-		if seated(head) || slices.ContainsFunc(w.awaited(head), seated) {
+		seated := func(e *entry) bool { return w.ledger.count(e.Key, func(n *Node) bool { return struck[n] }) > 0 }
+		if seated(head) || slices.ContainsFunc(w.ledger.awaited(head), seated) {
 			head.troubled = w.now
 		}
 	}
 }
 
 // lastMet returns the last moment of the outages that a stream's messages meet.
-func (w *World) lastMet(s *Stream) time.Duration {
-	last := max(w.stormy, w.adrift[s])
-	sections := slices.Concat(w.way(s.from.Address, s.to.Address), w.way(s.to.Address, s.from.Address))
+func (dl *deadlines) lastMet(s *Stream) time.Duration {
+	last := max(dl.stormy, dl.adrift[s])
+	sections := slices.Concat(dl.way(s.from.Address, s.to.Address), dl.way(s.to.Address, s.from.Address))
 	for _, section := range sections {
 		last = max(last, section.troubled)
 	}
-	if w.now-last <= Deadline || len(w.cuts) == 0 {
+	if dl.w.now-last <= Deadline || len(dl.w.fabric.cuts) == 0 {
 		return last
 	}
-	first, _ := w.side(sections[0])
+	first, _ := dl.side(sections[0])
 	for _, section := range sections[1:] {
-		if side, _ := w.side(section); side != first {
-			return w.now
+		if side, _ := dl.side(section); side != first {
+			return dl.w.now
 		}
 	}
 	return last
@@ -124,11 +129,12 @@ func (w *World) lastMet(s *Stream) time.Duration {
 
 // way returns the sections that relay from one address to another, both ends included,
 // and those on whom any of them depends in a merge.
-func (w *World) way(from, to address.Address) (sections []*entry) {
+func (dl *deadlines) way(from, to address.Address) (sections []*entry) {
+	w := dl.w
 	target := to.Prefix(address.MaxLen)
 	sections = append(sections, w.ledger.keys[w.Section(from).Ref.ID], w.ledger.keys[w.Section(to).Ref.ID])
 	for i := 0; i < len(sections); i++ {
-		for _, next := range w.nextHops(sections[i].Prefix, target) {
+		for _, next := range dl.nextHops(sections[i].Prefix, target) {
 			if !slices.Contains(sections, next) {
 				sections = append(sections, next)
 			}
@@ -148,9 +154,9 @@ func (w *World) way(from, to address.Address) (sections []*entry) {
 }
 
 // nextHops returns the neighbours of a section that are nearest to a target, if they are nearer than itself.
-func (w *World) nextHops(from, target address.Prefix) (hops []*entry) {
+func (dl *deadlines) nextHops(from, target address.Prefix) (hops []*entry) {
 	nearest := from.Distance(target)
-	for _, other := range w.ledger.heads {
+	for _, other := range dl.w.ledger.heads {
 		switch distance := other.Prefix.Distance(target); {
 		case !other.Prefix.Neighbours(from):
 		case distance < nearest:
@@ -166,25 +172,14 @@ func (w *World) nextHops(from, target address.Prefix) (hops []*entry) {
 // but only the section that has asked for it.
 func (e *entry) atRiskFromSibling() bool { return e.Asking() }
 
-// awaited returns the parents of a key that has yet to take over from them.
-func (w *World) awaited(head *entry) []*entry {
-	if !head.active && len(head.parents) > 0 {
-		head.active = 3*w.count(head.Key, func(n *Node) bool { return n.serves(head) }) > len(head.Roster)
-	}
-	if head.active {
-		return nil
-	}
-	return head.parents
-}
-
 // side names the part of the network in which a section has a quorum at work, and reports whether it has one.
-func (w *World) side(head *entry) (side string, working bool) {
-	side, working = w.quorumSide(head, false)
+func (dl *deadlines) side(head *entry) (side string, working bool) {
+	side, working = dl.quorumSide(head, false)
 	for _, parent := range head.parents {
 		if head.active {
 			break
 		}
-		if theirs, ok := w.quorumSide(parent, true); (!ok || theirs != side) && w.awaited(head) != nil {
+		if theirs, ok := dl.quorumSide(parent, true); (!ok || theirs != side) && dl.w.ledger.awaited(head) != nil {
 			return "", false
 		}
 	}
@@ -192,17 +187,17 @@ func (w *World) side(head *entry) (side string, working bool) {
 }
 
 // quorumSide counts the members of a key that are fit for work by the cuts that they are inside.
-func (w *World) quorumSide(e *entry, parent bool) (side string, ok bool) {
+func (dl *deadlines) quorumSide(e *entry, parent bool) (side string, ok bool) {
 	fit := map[string][]*Node{}
 	excused := 0
-	for _, n := range w.members(e.Key) {
+	for _, n := range dl.w.ledger.members(e.Key) {
 		switch {
 		case !n.counts(e, parent):
 		case n.gone:
 			excused++ // it left in good order
 		case n.fit():
-			inside := make([]byte, len(w.cuts))
-			for i, c := range w.cuts {
+			inside := make([]byte, len(dl.w.fabric.cuts))
+			for i, c := range dl.w.fabric.cuts {
 				if c.inside[n] {
 					inside[i] = 1
 				}

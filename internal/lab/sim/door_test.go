@@ -120,7 +120,7 @@ func TestChoosingPlacesDoesNotCaptureAnAddress(t *testing.T) {
 				}
 				split := w.runUntil(20*time.Minute, func() bool { return w.Section(victim).Prefix != prefix })
 				key := w.Section(victim)
-				seats, of = w.count(key.Key, func(n *Node) bool { return !slices.Contains(honest, n) }), len(key.Roster)
+				seats, of = w.ledger.count(key.Key, func(n *Node) bool { return !slices.Contains(honest, n) }), len(key.Roster)
 				if t.Logf("after %v, %d keys hold %d of the %d seats of %v", w.now, len(w.nodes)-founded, seats, of, key.Ref); !split {
 					break
 				}

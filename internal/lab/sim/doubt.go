@@ -44,7 +44,8 @@ func mayWait(roster quorum.Roster, present []*Node) bool {
 }
 
 // reassure does what docs/operating.md says of nodes that wait for members that are gone for good, or hostile.
-func (w *World) reassure() {
+func (op *operator) reassure() {
+	w := op.w
 	for _, n := range w.nodes {
 		if !n.unsure && !n.replaced || !n.Up() || n.paused {
 			continue
@@ -63,7 +64,9 @@ func (w *World) reassure() {
 			return other == nil || !other.gone && !other.attacking()
 		})
 		roster := status.Key.Roster
-		present := slices.DeleteFunc(w.members(&status.Key), func(other *Node) bool { return slices.Contains(lost, other.Contact.Key) })
+		present := slices.DeleteFunc(w.ledger.members(&status.Key), func(other *Node) bool {
+			return slices.Contains(lost, other.Contact.Key)
+		})
 		if len(lost) > 0 && len(present) >= roster.Quorum() && mayWait(roster, present) {
 			w.note("operator's word", "node", n, "without", lost)
 			generation := status.Ref.Generation

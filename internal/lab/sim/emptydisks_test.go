@@ -44,7 +44,7 @@ func TestMembersWithEmptyDisksDoNotCatchUpFromEachOther(t *testing.T) {
 			pause.Heal()
 			w.Run(5 * time.Minute)
 			last := w.post.letters[len(w.post.letters)-1]
-			if holding := slices.DeleteFunc(w.Nodes(), func(n *Node) bool { return !n.holds(last) }); !w.recorded(last) || w.failed() {
+			if holding := slices.DeleteFunc(w.Nodes(), func(n *Node) bool { return !n.holds(last) }); !w.holdings.recorded(last) || w.failed() {
 				t.Errorf("%d inboxes have message %d; the nodes are %v; the checks say %v", len(holding), last.Number(), w.stages(), w.violation)
 			}
 		}
@@ -69,7 +69,7 @@ func TestMembersWithEmptyDisksReturnToASectionThatNeedsThem(t *testing.T) {
 			}
 			kill.Heal()
 			w.Run(5 * time.Minute)
-			if serving := w.count(w.Section(s.to.Address).Key, func(n *Node) bool {
+			if serving := w.ledger.count(w.Section(s.to.Address).Key, func(n *Node) bool {
 				status, _ := n.Status()
 				return status.Stage == call.Member && status.Ref.Prefix.Contains(s.to.Address)
 			}); serving < w.Section(s.to.Address).Roster.Quorum() {

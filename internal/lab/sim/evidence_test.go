@@ -75,11 +75,11 @@ func (z *mole) scatter(items []peer.Item) {
 }
 
 // pauseOfNextHandover waits until the first section has no quorum that signs, and returns how long that lasts, up to a limit.
-func (w *World) pauseOfNextHandover(t *testing.T, limit time.Duration) time.Duration {
+func pauseOfNextHandover(w *World, t *testing.T, limit time.Duration) time.Duration {
 	t.Helper()
 	signs := func() bool {
 		key := w.Section(address.Address{})
-		return w.count(key.Key, func(n *Node) bool {
+		return w.ledger.count(key.Key, func(n *Node) bool {
 			status, _ := n.Status()
 			return status.Stage == call.Member && status.Ref == key.Ref
 		}) >= key.Roster.Quorum()
@@ -108,7 +108,7 @@ func TestEvidenceThatWasFetchedInOneRoundCountsInTheNext(t *testing.T) {
 			z.scatter(z.certifiedSingles(t, 25*each))
 			z.node.Crash()
 			followers[0].Leave()
-			pause := w.pauseOfNextHandover(t, 2*Deadline)
+			pause := pauseOfNextHandover(w, t, 2*Deadline)
 			if t.Logf("the pause was %v", pause); pause > Deadline || w.failed() {
 				t.Errorf("no quorum signed for %v; the checks say %v; the nodes are %v", pause, w.violation, w.stages())
 			}
@@ -127,9 +127,9 @@ func TestJunkFromAThirdDoesNotPauseMailBeyondTheDeadline(t *testing.T) {
 	})
 	w.Run(15 * time.Second)
 	leaver := w.followers()[0]
-	w.placeJunk(8, 32, 64<<10)
+	placeJunk(w, 8, 32, 64<<10)
 	leaver.Leave()
-	pause := w.pauseOfNextHandover(t, 3*time.Minute)
+	pause := pauseOfNextHandover(w, t, 3*time.Minute)
 	if t.Logf("the pause was %v", pause); pause > Deadline || w.failed() {
 		t.Errorf("no quorum signed for %v; the checks say %v", pause, w.violation)
 	}

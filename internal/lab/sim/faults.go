@@ -56,7 +56,7 @@ func (n *Node) Leave() {
 	}
 	if w := n.w; w.enemy.besieged {
 		for _, head := range w.ledger.heads {
-			w.ease(head)
+			w.enemy.ease(head)
 		}
 	}
 }
@@ -78,7 +78,7 @@ type Outage struct {
 func (w *World) outage(nodes []*Node, undo func()) *Outage {
 	o := &Outage{w, nodes, undo}
 	w.outages = append(w.outages, o)
-	w.disturb(nodes)
+	w.deadlines.disturb(nodes)
 	return o
 }
 
@@ -86,7 +86,7 @@ func (w *World) outage(nodes []*Node, undo func()) *Outage {
 func (o *Outage) Heal() {
 	if i := slices.Index(o.w.outages, o); i >= 0 {
 		o.w.outages = slices.Delete(o.w.outages, i, i+1)
-		o.w.disturb(o.nodes)
+		o.w.deadlines.disturb(o.nodes)
 		o.undo()
 	}
 }
@@ -149,34 +149,22 @@ func (n *Node) resume() {
 // Partition cuts nodes off from all others. Applications still reach both sides.
 func (w *World) Partition(nodes ...*Node) *Outage {
 	w.note("partition", "nodes", nodes)
-	return w.cut(nodes, true, true)
+	return w.fabric.cut(nodes, true, true)
 }
 
 // OneWay loses what nodes send to all others if mute is set, and otherwise what they are sent.
 func (w *World) OneWay(mute bool, nodes ...*Node) *Outage {
 	w.note("one-way cut", "mute", mute, "nodes", nodes)
-	return w.cut(nodes, mute, !mute)
-}
-
-func (w *World) cut(nodes []*Node, mute, deaf bool) *Outage {
-	c := &cut{map[*Node]bool{}, mute, deaf}
-	for _, n := range nodes {
-		c.inside[n] = true
-	}
-	w.cuts = append(w.cuts, c)
-	return w.outage(nodes, func() {
-		w.log.Info("sim: heal", "nodes", nodes)
-		w.cuts = slices.DeleteFunc(w.cuts, func(other *cut) bool { return other == c })
-	})
+	return w.fabric.cut(nodes, mute, !mute)
 }
 
 // Storm makes the network lose, repeat and reorder frames.
 func (w *World) Storm(weather Weather) *Outage {
 	w.note("bad weather", "weather", weather)
-	w.weather = weather
+	w.fabric.weather = weather
 	return w.outage(nil, func() {
 		w.log.Info("sim: fair weather")
-		w.weather, w.stormy = Weather{}, w.now
+		w.fabric.weather, w.deadlines.stormy = Weather{}, w.now
 	})
 }
 
@@ -221,11 +209,11 @@ func (n *Node) replaceDisk(store *dedup.Memory) {
 func (n *Node) Move(endpoint string) {
 	w := n.w
 	w.note("move", "node", n, "to", endpoint)
-	delete(w.listeners, n.Contact.Endpoint)
-	w.listeners[endpoint], n.former = []*Node{n}, append(n.former, n.Contact)
+	delete(w.fabric.listeners, n.Contact.Endpoint)
+	w.fabric.listeners[endpoint], n.former = []*Node{n}, append(n.former, n.Contact)
 	n.Contact.Endpoint, n.Contact.API = endpoint, endpoint
 	if n.Up() {
-		w.hangUp(n, n.process)
+		w.fabric.hangUp(n, n.process)
 		for key, c := range n.conns {
 			if back := c.process.conns[n.Contact.Key]; back != nil && back.process == n.process {
 				c.process.forget(n.Contact.Key) // as the transport does when the node dials again

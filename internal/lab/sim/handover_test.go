@@ -17,11 +17,11 @@ func billFor(nodes, sections int, silence time.Duration, event func(w *World, me
 	plan := Load{Seed: 1, Nodes: nodes, Warm: warm, Span: span, Renewal: time.Hour, Far: 0.4}.plan()
 	plan.Params.Silence = silence
 	w := New(Setup{Seed: 1, Params: plan.Params, Plan: plan, Sync: 2 * time.Millisecond, Resend: true})
-	w.play(plan, settling)
+	play(w, plan, settling)
 	w.Run(settling + warm)
 	w.traffic, w.figures = &traffic{since: w.now}, Figures{}
 	for i, head := range shuffled(newDice(1, 1), slices.Clone(w.ledger.heads))[:sections] {
-		w.after(time.Duration(i)*span/time.Duration(4*sections), func() { event(w, w.members(head.Key)) })
+		w.after(time.Duration(i)*span/time.Duration(4*sections), func() { event(w, w.ledger.members(head.Key)) })
 	}
 	w.Run(span)
 	f := w.figures

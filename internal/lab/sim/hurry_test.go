@@ -18,7 +18,7 @@ func TestEagerRefusalsAndOneSlowMemberDelayNoMessageBeyondItsDeadline(t *testing
 			t.Parallel()
 			w, s := sectionsOf25(1, 5, "*", "*", "*")
 			key := w.Sections()[0]
-			members := w.ordinary("*", w.firstLeader(key, 0))
+			members := w.ordinary("*", firstLeader(w, key, 0))
 			for _, n := range members[:8] {
 				newMole(w, n).mute = func(message peer.Message) bool {
 					if b, ok := message.(*peer.Ballot); ok {

@@ -25,13 +25,13 @@ func newJunkWorld(seed uint64, mbit int) *World {
 func TestJunkDoesNotLengthenThePauseBeyondFiveSeconds(t *testing.T) {
 	t.Parallel()
 	for name, place := range map[string]func(*World){
-		"early": func(w *World) { w.placeJunk(8, 2, 64<<10) },
-		"late":  func(w *World) { w.pourJunk(peer.Near, 1, 64<<10) },
+		"early": func(w *World) { placeJunk(w, 8, 2, 64<<10) },
+		"late":  func(w *World) { pourJunk(w, peer.Near, 1, 64<<10) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newJunkWorld(1, 100)
-			if times := w.handOverAfter(place); w.failed() || times.pause > 5*time.Second {
+			if times := handOverAfter(w, place); w.failed() || times.pause > 5*time.Second {
 				t.Errorf("%s: the pause was %v, and the checks say %v", name, times.pause, w.violation)
 			}
 		})
@@ -53,7 +53,7 @@ func TestALiarInTheSiblingKeepsTheSideThatYieldsWaitingLittle(t *testing.T) {
 	for _, n := range w.ordinary("0")[:2] {
 		n.Leave()
 	}
-	if pause := w.longestPause(40 * time.Second); w.failed() || len(w.Sections()) > 1 || pause > 4*time.Second {
+	if pause := longestPause(w, 40*time.Second); w.failed() || len(w.Sections()) > 1 || pause > 4*time.Second {
 		t.Errorf("the pause was %v, there are %d sections, and the checks say %v", pause, len(w.Sections()), w.violation)
 	} else {
 		t.Log(pause)
@@ -64,8 +64,8 @@ func TestALiarInTheSiblingKeepsTheSideThatYieldsWaitingLittle(t *testing.T) {
 func TestJunkOnManyStreamsDoesNotLengthenThePause(t *testing.T) {
 	t.Parallel()
 	w := newJunkWorld(1, 100)
-	times := w.handOverAfter(func(w *World) {
-		w.pour(peer.Near, func(z *mole) *peer.Propose {
+	times := handOverAfter(w, func(w *World) {
+		pour(w, peer.Near, func(z *mole) *peer.Propose {
 			const most = 17 * allowance.Window / allowance.Unit / 8 // a third then fills the window of each honest member once
 			m := &peer.Propose{Key: z.key().Ref}
 			for len(m.Items) < 64 && z.junked < most {
@@ -141,27 +141,27 @@ func BenchmarkPauseUnderJunk(b *testing.B) {
 			place func(w *World)
 		}{
 			{"none", func(*World) {}},
-			{"one member, 1,024 messages each", func(w *World) { w.placeJunk(1, 1024, 0) }},
-			{"a third, 64 messages each", func(w *World) { w.placeJunk(8, 64, 0) }},
-			{"a third, one large message each", func(w *World) { w.placeJunk(8, 1, 64<<10) }},
-			{"a third, 1,024 messages each", func(w *World) { w.placeJunk(8, 1024, 0) }},
-			{"one member, 32 large messages each", func(w *World) { w.placeJunk(1, 32, 64<<10) }},
-			{"a third, 8 large messages each", func(w *World) { w.placeJunk(8, 8, 64<<10) }},
-			{"certified, 16 MiB", func(w *World) { w.leaveBehind(256) }},
-			{"certified, 64 MiB", func(w *World) { w.leaveBehind(1024) }},
-			{"a third, 256 streams each", func(w *World) { w.scatterJunk(8, 256, 1, 0) }},
-			{"a third pours small messages early", func(w *World) { w.pourJunk(peer.Started, 64, 0) }},
-			{"a third pours large messages early", func(w *World) { w.pourJunk(peer.Started, 1, 64<<10) }},
-			{"a third pours small messages late", func(w *World) { w.pourJunk(peer.Near, 64, 0) }},
-			{"a third pours large messages late", func(w *World) { w.pourJunk(peer.Near, 1, 64<<10) }},
-			{"a third lies that it is behind", func(w *World) { w.lieBehind() }},
-			{"one member, a full account each", func(w *World) { w.scatterJunk(1, 30, 1000, 0) }},
+			{"one member, 1,024 messages each", func(w *World) { placeJunk(w, 1, 1024, 0) }},
+			{"a third, 64 messages each", func(w *World) { placeJunk(w, 8, 64, 0) }},
+			{"a third, one large message each", func(w *World) { placeJunk(w, 8, 1, 64<<10) }},
+			{"a third, 1,024 messages each", func(w *World) { placeJunk(w, 8, 1024, 0) }},
+			{"one member, 32 large messages each", func(w *World) { placeJunk(w, 1, 32, 64<<10) }},
+			{"a third, 8 large messages each", func(w *World) { placeJunk(w, 8, 8, 64<<10) }},
+			{"certified, 16 MiB", func(w *World) { leaveBehind(w, 256) }},
+			{"certified, 64 MiB", func(w *World) { leaveBehind(w, 1024) }},
+			{"a third, 256 streams each", func(w *World) { scatterJunk(w, 8, 256, 1, 0) }},
+			{"a third pours small messages early", func(w *World) { pourJunk(w, peer.Started, 64, 0) }},
+			{"a third pours large messages early", func(w *World) { pourJunk(w, peer.Started, 1, 64<<10) }},
+			{"a third pours small messages late", func(w *World) { pourJunk(w, peer.Near, 64, 0) }},
+			{"a third pours large messages late", func(w *World) { pourJunk(w, peer.Near, 1, 64<<10) }},
+			{"a third lies that it is behind", func(w *World) { lieBehind(w) }},
+			{"one member, a full account each", func(w *World) { scatterJunk(w, 1, 30, 1000, 0) }},
 		} {
 			b.Run(fmt.Sprint(mbit, " Mbit/", s.name), func(b *testing.B) {
 				var worst handoverTimes
 				for seed := uint64(1); b.Loop(); seed++ {
 					w := newJunkWorld(seed, mbit)
-					got := w.handOverAfter(s.place)
+					got := handOverAfter(w, s.place)
 					if w.failed() {
 						b.Fatal(w.violation)
 					}
@@ -183,7 +183,7 @@ type handoverTimes struct {
 }
 
 // handOverAfter has a member leave once something has been done, and times the handover.
-func (w *World) handOverAfter(prepare func(*World)) (times handoverTimes) {
+func handOverAfter(w *World, prepare func(*World)) (times handoverTimes) {
 	const step = pauseRoundTrip / 2
 	probe, leaver, old := w.fill(10), w.followers()[0], w.Section(address.Address{}).Ref
 	prepare(w)
@@ -224,12 +224,12 @@ func (w *World) signers(leaver *Node) (chain.Ref, bool) {
 
 // pourJunk has a third give each honest member more junk ten times a second, as far as
 // its lines allow, from when some member has come to a stage until the handover is over.
-func (w *World) pourJunk(stage peer.Stage, messages, size int) {
-	w.pour(stage, func(z *mole) *peer.Propose { return z.junk(messages, size) })
+func pourJunk(w *World, stage peer.Stage, messages, size int) {
+	pour(w, stage, func(z *mole) *peer.Propose { return z.junk(messages, size) })
 }
 
-func (w *World) pour(stage peer.Stage, junk func(*mole) *peer.Propose) {
-	moles, honest := w.turnHostile(8)
+func pour(w *World, stage peer.Stage, junk func(*mole) *peer.Propose) {
+	moles, honest := turnHostile(w, 8)
 	key := w.Section(address.Address{}).Ref
 	var pour func()
 	pour = func() {
@@ -257,8 +257,8 @@ func (w *World) pour(stage peer.Stage, junk func(*mole) *peer.Propose) {
 }
 
 // lieBehind has a third say for ever that it lacks what the others hold.
-func (w *World) lieBehind() {
-	moles, _ := w.turnHostile(8)
+func lieBehind(w *World) {
+	moles, _ := turnHostile(w, 8)
 	for _, z := range moles {
 		mute := z.mute
 		z.mute = func(m peer.Message) bool {

@@ -120,7 +120,7 @@ func (l *lane) reach(to *host, do func()) {
 // observe runs code that changes the world's records, or that looks into other
 // hosts: at once, or at the next barrier. It finds w.now as it was when it was asked for.
 func (l *lane) observe(do func()) {
-	if l.w.apart {
+	if l.w.scheduler.apart {
 		l.observed = append(l.observed, event{at: l.now, do: do})
 	} else {
 		do()
@@ -172,33 +172,44 @@ func (l *lane) runTo(end time.Duration) {
 	}
 }
 
+// scheduler runs the lanes of a large world. A small world has none but its own.
+type scheduler struct {
+	w        *World
+	lanes    []*lane
+	window   time.Duration
+	apart    bool  // the lanes are running
+	speaking *lane // whose time the log shows
+}
+
 // openLanes makes the lanes of a large world, and works out its window.
-func (w *World) openLanes() {
+func (s *scheduler) openLanes() {
+	w := s.w
 	w.open()
 	for i := range w.setup.Lanes {
 		l := &lane{w: w, index: 1 + i, dice: newDice(w.setup.Seed, 1<<32|uint64(i))}
 		l.open()
-		w.lanes = append(w.lanes, l)
+		s.lanes = append(s.lanes, l)
 	}
-	w.window = max(w.leastLatency(), leastWindow)
+	s.window = max(w.fabric.leastLatency(), leastWindow)
 }
 
 // runWindows is Run for a world with lanes.
-func (w *World) runWindows(end time.Duration) {
+func (s *scheduler) runWindows(end time.Duration) {
+	w := s.w
 	defer w.catchPanic()
 	for w.now < end && !w.failed() {
 		w.collect()
-		barrier := min(w.now+w.window, end)
-		w.exchange()
-		w.runLanes(barrier)
+		barrier := min(w.now+s.window, end)
+		s.exchange()
+		s.runLanes(barrier)
 		w.now = barrier
-		w.takeObservations()
+		s.takeObservations()
 		w.lane.runTo(barrier)
 	}
 }
 
 // exchange hands each lane the events that others have posted to it.
-func (w *World) exchange() {
+func (s *scheduler) exchange() {
 	hand := func(l *lane) {
 		for _, c := range l.leaving {
 			c.to.arriving = append(c.to.arriving, c.event)
@@ -206,44 +217,45 @@ func (w *World) exchange() {
 		clear(l.leaving)
 		l.leaving = l.leaving[:0]
 	}
-	for _, l := range w.lanes {
+	for _, l := range s.lanes {
 		hand(l)
 	}
-	hand(&w.lane)
+	hand(&s.w.lane)
 }
 
-func (w *World) runLanes(end time.Duration) {
-	w.apart = true
-	defer func() { w.apart = false }()
-	if w.setup.Log != nil { // so that its lines come in one order
-		for _, w.speaking = range w.lanes {
-			w.speaking.runTo(end)
+func (s *scheduler) runLanes(end time.Duration) {
+	s.apart = true
+	defer func() { s.apart = false }()
+	if s.w.setup.Log != nil { // so that its lines come in one order
+		for _, s.speaking = range s.lanes {
+			s.speaking.runTo(end)
 		}
-		w.speaking = &w.lane
+		s.speaking = &s.w.lane
 		return
 	}
-	inParallel(len(w.lanes), w.threads(), func(i int) { w.lanes[i].runTo(end) })
+	inParallel(len(s.lanes), s.threads(), func(i int) { s.lanes[i].runTo(end) })
 }
 
 // eachNode does something for every node, between two windows, on the nodes' lanes and under their rules.
-func (w *World) eachNode(do func(*Node)) {
-	byLane := make([][]*Node, 1+len(w.lanes))
-	for _, n := range w.nodes {
+func (s *scheduler) eachNode(do func(*Node)) {
+	byLane := make([][]*Node, 1+len(s.lanes))
+	for _, n := range s.w.nodes {
 		byLane[n.host.index] = append(byLane[n.host.index], n)
 	}
-	w.apart = len(w.lanes) > 0
-	inParallel(len(byLane), w.threads(), func(i int) {
+	s.apart = len(s.lanes) > 0
+	inParallel(len(byLane), s.threads(), func(i int) {
 		for _, n := range byLane[i] {
 			do(n)
 		}
 	})
-	w.apart = false
-	w.takeObservations()
+	s.apart = false
+	s.takeObservations()
 }
 
-func (w *World) takeObservations() {
+func (s *scheduler) takeObservations() {
+	w := s.w
 	barrier := w.now
-	for _, l := range w.lanes {
+	for _, l := range s.lanes {
 		for _, e := range l.observed {
 			if !w.failed() {
 				w.now = e.at
@@ -260,18 +272,18 @@ func (w *World) takeObservations() {
 
 // collect frees what is on no disk any more, when that is worth while.
 func (w *World) collect() {
-	each := func(n int, do func(int)) { inParallel(n, w.threads(), do) }
+	each := func(n int, do func(int)) { inParallel(n, w.scheduler.threads(), do) }
 	if w.pool.Collect(each) {
 		each(len(w.nodes), func(i int) { w.nodes[i].disk.letGo() })
 	}
 }
 
 // threads is how many a world may use. A small one is likely to be one of many.
-func (w *World) threads() int {
-	if len(w.lanes) == 0 || w.setup.Log != nil {
+func (s *scheduler) threads() int {
+	if len(s.lanes) == 0 || s.w.setup.Log != nil {
 		return 1
 	}
-	return cmp.Or(w.setup.Threads, runtime.GOMAXPROCS(0))
+	return cmp.Or(s.w.setup.Threads, runtime.GOMAXPROCS(0))
 }
 
 // inParallel calls do for each number below n, on so many threads.

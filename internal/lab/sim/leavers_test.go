@@ -20,11 +20,11 @@ func TestAHandoverDoesNotLetLeaversGoAndKeepTheDead(t *testing.T) {
 			w := New(Setup{Seed: 1, Params: Full(), Sections: []Section{{Prefix("*"), 30}}, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true})
 			s := w.NewApp(address.Prefix{}).Open(w.NewApp(address.Prefix{}))
 			w.Run(15 * time.Second)
-			leader := w.firstLeader(w.Section(address.Address{}), 0)
+			leader := firstLeader(w, w.Section(address.Address{}), 0)
 			others := w.ordinary("*", leader)
 			leavers, early, late := others[:10], others[10:10+ready], others[17:17+drafted]
 			crashed := 0
-			w.overhear(leader, func(from *Node, m peer.Message) bool {
+			overhear(w, leader, func(from *Node, m peer.Message) bool {
 				if _, ok := m.(*peer.Ready); ok && slices.Contains(early, from) && from.Up() {
 					crashed++
 					w.After(0, from.Crash)
@@ -32,7 +32,7 @@ func TestAHandoverDoesNotLetLeaversGoAndKeepTheDead(t *testing.T) {
 				return true
 			})
 			for _, n := range late {
-				w.overhear(n, func(_ *Node, m peer.Message) bool {
+				overhear(w, n, func(_ *Node, m peer.Message) bool {
 					_, closes := m.(*peer.Close)
 					if closes {
 						crashed++
@@ -77,6 +77,6 @@ func (s *sieve) Step(now time.Time, in core.Input) {
 	s.Machine.Step(now, in)
 }
 
-func (w *World) overhear(n *Node, pass func(from *Node, m peer.Message) bool) {
+func overhear(w *World, n *Node, pass func(from *Node, m peer.Message) bool) {
 	n.machine = &sieve{n.machine, w, pass}
 }

@@ -101,7 +101,8 @@ func (l *ledger) watchDisk(h *host, who string, d *disk, verifier func() *chain.
 		return
 	}
 	h.observe(func() {
-		if d.settled(); len(l.w.lanes) == 0 || news() { // another party may have brought the same in this window
+		// Another party may have brought the same in this window.
+		if d.settled(); len(l.w.scheduler.lanes) == 0 || news() {
 			l.take(who, verifier())
 		}
 		d.unwatched, d.archived = false, nil
@@ -299,11 +300,11 @@ func (l *ledger) promote(e *entry) {
 	if len(e.parents) == 2 {
 		w.figures.Merges++
 	}
-	w.log.Info("sim: key", "key", e.Ref, "pledged", e.Pledged(), "members", w.members(e.Key))
+	w.log.Info("sim: key", "key", e.Ref, "pledged", e.Pledged(), "members", w.ledger.members(e.Key))
 	if w.enemy.besieged {
-		w.ease(e)
+		w.enemy.ease(e)
 	}
-	if faulty := w.count(e.Key, (*Node).faulty); 3*faulty > len(e.Roster) {
+	if faulty := w.ledger.count(e.Key, (*Node).faulty); 3*faulty > len(e.Roster) {
 		w.fail(Assumptions, "%d of the %d members of %v are hostile", faulty, len(e.Roster), e.Ref)
 	}
 }
@@ -335,33 +336,65 @@ func (w *World) Section(a address.Address) chain.Trusted {
 }
 
 // Members returns the nodes that have seats in the section that holds an address.
-func (w *World) Members(a address.Address) []*Node { return w.members(w.Section(a).Key) }
+func (w *World) Members(a address.Address) []*Node { return w.ledger.members(w.Section(a).Key) }
 
 // seated returns the node in each seat of a key, or nil for one that went before the run.
-func (w *World) seated(e *entry) []*Node {
+func (l *ledger) seated(e *entry) []*Node {
 	if e.seats == nil {
 		for _, member := range e.Roster {
-			e.seats = append(e.seats, w.byKey[member])
+			e.seats = append(e.seats, l.w.byKey[member])
 		}
 	}
 	return e.seats
 }
 
-func (w *World) members(key *chain.Key) []*Node {
+func (l *ledger) members(key *chain.Key) []*Node {
 	var nodes []*Node
 	for _, member := range key.Roster {
-		if n := w.byKey[member]; n != nil {
+		if n := l.w.byKey[member]; n != nil {
 			nodes = append(nodes, n)
 		}
 	}
 	return nodes
 }
 
-func (w *World) count(key *chain.Key, test func(*Node) bool) (count int) {
+func (l *ledger) count(key *chain.Key, test func(*Node) bool) (count int) {
 	for _, member := range key.Roster {
-		if n := w.byKey[member]; n != nil && test(n) {
+		if n := l.w.byKey[member]; n != nil && test(n) {
 			count++
 		}
 	}
 	return count
+}
+
+// awaited returns the parents of a key that has yet to take over from them.
+func (l *ledger) awaited(head *entry) []*entry {
+	if !head.active && len(head.parents) > 0 {
+		head.active = 3*l.count(head.Key, func(n *Node) bool { return n.serves(head) }) > len(head.Roster)
+	}
+	if head.active {
+		return nil
+	}
+	return head.parents
+}
+
+// stalled returns a key of whom the assumptions expect no progress: it
+// lacks a quorum of honest members, or its parent does and it has not yet taken over.
+func (l *ledger) stalled() *entry {
+	for _, head := range l.heads {
+		if head.short(l.w, false) {
+			return head
+		}
+		for _, parent := range head.parents {
+			if !head.active && parent.short(l.w, true) && l.awaited(head) != nil {
+				return parent
+			}
+		}
+	}
+	return nil
+}
+
+// short reports whether a key lacks a quorum of honest members, whatever heals.
+func (e *entry) short(w *World, parent bool) bool {
+	return 3*w.ledger.count(e.Key, func(n *Node) bool { return n.counts(e, parent) }) <= 2*len(e.Roster)
 }

@@ -24,27 +24,31 @@ const (
 	sampleEvery, sampled = 5 * time.Second, 2
 )
 
+// holdings checks the memory and disks of honest nodes: their size here, and their mail in boxes.go.
+type holdings struct{ w *World }
+
 // watchLimits measures a few nodes every so often, in turn, for a while.
-func (w *World) watchLimits(span time.Duration) {
+func (h *holdings) watchLimits(span time.Duration) {
 	next := 0
 	for at := sampleEvery; at <= span; at += sampleEvery {
-		w.after(at, func() {
+		h.w.after(at, func() {
 			for range sampled {
-				next = (next + 7) % len(w.nodes) // neighbours in the list are mostly in one section
-				w.checkHoldings(w.nodes[next])
+				next = (next + 7) % len(h.w.nodes) // neighbours in the list are mostly in one section
+				h.checkNode(h.w.nodes[next])
 			}
 		})
 	}
 }
 
 // checkLimits measures every node.
-func (w *World) checkLimits() {
-	for _, n := range w.nodes {
-		w.checkHoldings(n)
+func (h *holdings) checkLimits() {
+	for _, n := range h.w.nodes {
+		h.checkNode(n)
 	}
 }
 
-func (w *World) checkHoldings(n *Node) {
+func (h *holdings) checkNode(n *Node) {
+	w := h.w
 	if !n.Up() || n.hostile {
 		return
 	}

@@ -118,7 +118,7 @@ func (h *logHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
-	line := fmt.Sprintf("%9.4f %-11s %s%s", h.w.speaking.now.Seconds(), h.name, r.Message, h.attrs)
+	line := fmt.Sprintf("%9.4f %-11s %s%s", h.w.scheduler.speaking.now.Seconds(), h.name, r.Message, h.attrs)
 	for attr := range r.Attrs {
 		line += " " + attr.String()
 	}

@@ -100,40 +100,40 @@ func Measure(load Load) Measurement {
 	for _, head := range w.ledger.heads {
 		m.Depth = max(m.Depth, head.Prefix.Len())
 	}
-	w.eachShare(load.Silent, func(n *Node) { w.Attack(attack.Silent, n) })
-	w.play(plan, settling)
-	w.churn(settling, load.Warm+load.Span)
-	w.runShowing(settling+load.Warm, load.Progress)
+	eachShare(w, load.Silent, func(n *Node) { w.Attack(attack.Silent, n) })
+	play(w, plan, settling)
+	scheduleChurn(w, settling, load.Warm+load.Span)
+	runShowing(w, settling+load.Warm, load.Progress)
 
 	before, first, handovers := w.spent(), len(w.post.letters), w.figures.Handovers
-	w.eachShare(load.Crashed, (*Node).Crash)
-	w.strike(load)
+	eachShare(w, load.Crashed, (*Node).Crash)
+	strikeLoad(w, load)
 	if load.Kinds {
 		w.traffic = &traffic{since: w.now}
 	}
-	w.runShowing(load.Span, load.Progress)
+	runShowing(w, load.Span, load.Progress)
 	if load.Kinds {
 		m.Traffic, w.traffic = w.traffic.seconds, nil
 	}
 	measured := w.post.letters[first:]
 	m.PerMessage, m.Handovers = w.spent().since(before, len(measured)), w.figures.Handovers-handovers
-	m.MedianPeers, m.MostPeers = w.peerCounts()
+	m.MedianPeers, m.MostPeers = peerCounts(w)
 	w.Drain()
-	w.checkHeld()
+	w.holdings.checkHeld()
 
-	m.Violation, m.Cold, m.Receipt = w.violation, w.latencyOf(w.post.letters[:first]), w.latencyOf(measured)
+	m.Violation, m.Cold, m.Receipt = w.violation, latencyOf(w, w.post.letters[:first]), latencyOf(w, measured)
 	byCrossed := make([][]*letter, w.figures.Hops+1)
 	for _, l := range measured {
 		byCrossed[l.crossed] = append(byCrossed[l.crossed], l)
 	}
 	for _, letters := range byCrossed {
-		m.ByCrossed = append(m.ByCrossed, w.latencyOf(letters))
+		m.ByCrossed = append(m.ByCrossed, latencyOf(w, letters))
 	}
 	return m
 }
 
-// strike brings on a load's loss of machines, and its partition.
-func (w *World) strike(load Load) {
+// strikeLoad brings on a load's loss of machines, and its partition.
+func strikeLoad(w *World, load Load) {
 	if load.Lost > 0 {
 		mortal := slices.DeleteFunc(shuffled(w.dice, w.Nodes()), (*Node).Anchor)
 		for _, n := range mortal[:int(load.Lost*float64(len(mortal)))] {
@@ -150,7 +150,7 @@ func (w *World) strike(load Load) {
 	}
 }
 
-func (w *World) runShowing(d time.Duration, progress io.Writer) {
+func runShowing(w *World, d time.Duration, progress io.Writer) {
 	for end := w.now + d; w.now < end && !w.failed(); {
 		if w.Run(min(time.Second, end-w.now)); progress != nil {
 			fmt.Fprintf(progress, "%v: %d sent, %d receipts, %d frames\n", w.now, w.figures.Messages, w.figures.Receipts, w.figures.Frames)
@@ -159,9 +159,11 @@ func (w *World) runShowing(d time.Duration, progress io.Writer) {
 }
 
 // eachShare picks a share of every section's members, rounded down, sparing the anchors.
-func (w *World) eachShare(share float64, do func(*Node)) {
+func eachShare(w *World, share float64, do func(*Node)) {
 	for _, head := range slices.Clone(w.ledger.heads) {
-		members := slices.DeleteFunc(shuffled(w.dice, w.members(head.Key)), func(n *Node) bool { return n.anchor || n.useless() })
+		members := slices.DeleteFunc(shuffled(w.dice, w.ledger.members(head.Key)), func(n *Node) bool {
+			return n.anchor || n.useless()
+		})
 		for _, n := range members[:min(int(share*float64(len(head.Roster))), len(members))] {
 			do(n)
 		}
@@ -171,10 +173,10 @@ func (w *World) eachShare(share float64, do func(*Node)) {
 // play schedules a plan's messages. Applications are made when they are first needed, and know the sections
 // that they deal with as those were at the start. As on real processes, those that are in one half of a
 // section, at one site and equally stale share a client, which has found a near member by the start.
-func (w *World) play(plan *workload.Plan, start time.Duration) { w.playBy(plan, start, 1) }
+func play(w *World, plan *workload.Plan, start time.Duration) { playBy(w, plan, start, 1) }
 
 // playBy is play with applications that share a client only if they have so many bits in common beyond their section's.
-func (w *World) playBy(plan *workload.Plan, start time.Duration, bits int) {
+func playBy(w *World, plan *workload.Plan, start time.Duration, bits int) {
 	type group struct {
 		cell  address.Prefix
 		site  int
@@ -184,7 +186,7 @@ func (w *World) playBy(plan *workload.Plan, start time.Duration, bits int) {
 	guide := func(id *workload.Identity) *App {
 		g := group{id.Address.Prefix(w.ledger.genesis.Section(id.Address).Key.Prefix.Len() + bits), plan.RTT.Site(id.Key), id.Stale}
 		if guides[g] == nil {
-			guides[g] = w.settledApp(quorum.NewSecret(id.Seed), w.placeOf(id.Key))
+			guides[g] = w.settledApp(quorum.NewSecret(id.Seed), w.fabric.placeOf(id.Key))
 			w.at(w.dice.between(0, start/2), func() { guides[g].Connect(func(error) {}) })
 		}
 		return guides[g]
@@ -211,15 +213,17 @@ func (w *World) playBy(plan *workload.Plan, start time.Duration, bits int) {
 	}
 }
 
-// churn schedules joins, and as many departures, half of them without notice.
-func (w *World) churn(start, span time.Duration) {
+// scheduleChurn schedules joins, and as many departures, half of them without notice.
+func scheduleChurn(w *World, start, span time.Duration) {
 	for i := range int(math.Ceil(churnPerHour * float64(len(w.nodes)) * span.Hours())) {
 		w.at(start+w.dice.between(0, span), func() { w.Join() })
-		w.at(start+w.dice.between(0, span), func() { w.depart(w.anyNode(), []func(*Node){(*Node).Crash, (*Node).Leave}[i%2]) })
+		w.at(start+w.dice.between(0, span), func() {
+			w.mixer.depart(w.anyNode(), []func(*Node){(*Node).Crash, (*Node).Leave}[i%2])
+		})
 	}
 }
 
-func (w *World) latencyOf(letters []*letter) Latency {
+func latencyOf(w *World, letters []*letter) Latency {
 	latency := Latency{Messages: len(letters)}
 	waits := make([]time.Duration, len(letters))
 	for i, l := range letters {
@@ -234,7 +238,7 @@ func (w *World) latencyOf(letters []*letter) Latency {
 	return latency
 }
 
-func (w *World) peerCounts() (median, most int) {
+func peerCounts(w *World) (median, most int) {
 	var counts []int
 	for _, n := range w.Nodes() {
 		counts = append(counts, len(n.conns))

@@ -35,7 +35,7 @@ func TestDistantReservesCopyNoMailInAMergeAndItsHistorySlowly(t *testing.T) {
 	if w.Run(time.Minute); pieces > 0 || early > 1 || pages < 4 {
 		t.Errorf("it fetched %d boxes, and %d of %d pages of history at once", pieces, early, pages)
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch(t *testing.T) {
@@ -44,7 +44,7 @@ func TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch(t *testing.T) {
 	params.Batch = 10 * time.Minute
 	w := New(Setup{Seed: 1, Params: params, Sections: []Section{{Prefix("*"), 7}}, Anchors: 1, Latency: time.Millisecond})
 	before := w.Sections()[0]
-	w.Attack(attack.Usurp, w.firstLeader(before, 0))
+	w.Attack(attack.Usurp, firstLeader(w, before, 0))
 	w.Run(15 * time.Second)
 	newcomer := w.Join()
 	w.Await("the renewal", 11*time.Minute, func() bool { return w.Sections()[0].Ref != before.Ref })
@@ -55,5 +55,5 @@ func TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch(t *testing.T) {
 		status, _ := newcomer.Status()
 		return status.Stage == call.Reserve
 	})
-	w.mustPass(t)
+	mustPass(w, t)
 }

@@ -78,11 +78,11 @@ func (z *mole) sayToAll(messages ...peer.Message) {
 func (z *mole) key() chain.Trusted { return z.w.Section(address.Address{}) }
 
 func (z *mole) fellows() []*Node {
-	return slices.DeleteFunc(z.w.members(z.key().Key), func(n *Node) bool { return n == z.node })
+	return slices.DeleteFunc(z.w.ledger.members(z.key().Key), func(n *Node) bool { return n == z.node })
 }
 
 // firstLeader returns who proposes first under a key, or under a later one with the same roster.
-func (w *World) firstLeader(key chain.Trusted, ahead uint64) *Node {
+func firstLeader(w *World, key chain.Trusted, ahead uint64) *Node {
 	config := agreement.Config{Generation: key.Generation + ahead, Roster: key.Roster}
 	return w.byKey[key.Roster[config.Leader(0)]]
 }
@@ -169,7 +169,7 @@ func (z *mole) puppet() (n *Node, knock func()) {
 	join := &peer.Join{Contact: n.Contact, Address: key.Prefix.Fill(w.dice.seed())}
 	join.Signature = w.Network.Sign(n.secret, join.Digest(w.Network))
 	return n, func() {
-		for _, member := range w.members(key.Key) {
+		for _, member := range w.ledger.members(key.Key) {
 			n.send(core.Send{To: member.Contact, Data: peer.Encode(join)})
 		}
 	}

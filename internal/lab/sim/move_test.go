@@ -46,7 +46,7 @@ func newMovers(t *testing.T, params chain.Params, size int) *movers {
 
 // app knows its section as it was formed, and no other node but the anchor.
 func (m *movers) app(under address.Prefix) *App {
-	return m.settledApp(m.NewApp(under).identity.Secret, m.newPlace())
+	return m.settledApp(m.NewApp(under).identity.Secret, m.fabric.newPlace())
 }
 
 func (m *movers) chat(span time.Duration) {
@@ -373,7 +373,7 @@ func TestAClientGetsPastAMemberThatKeepsMovesBack(t *testing.T) {
 		n.moveOn()
 	}
 	m.found(time.Second)
-	app := m.openApp(appConfig{secret: m.NewApp(m.home).identity.Secret, from: caller{m.clientHost(), m.newPlace()}, entrances: []string{liar.Contact.API}})
+	app := m.openApp(appConfig{secret: m.NewApp(m.home).identity.Secret, from: caller{m.fleet.clientHost(), m.fabric.newPlace()}, entrances: []string{liar.Contact.API}})
 	app.Read(false, time.Minute) // a drain needs a quorum
 	m.Await("the client to find the members", 3*time.Minute, func() bool {
 		return !slices.ContainsFunc(m.members, func(n *Node) bool {

@@ -30,23 +30,32 @@ type Weather struct {
 	Delay time.Duration
 }
 
+// fabric is the network between the hosts.
+type fabric struct {
+	w         *World
+	listeners map[string][]*Node // by endpoint
+	weather   Weather
+	cuts      []*cut
+}
+
 // place is a point in the unit square, across which a frame takes about Setup.Latency.
 type place struct{ x, y float64 }
 
-func (w *World) newPlace() place { return place{w.dice.Float64(), w.dice.Float64()} }
+func (f *fabric) newPlace() place { return place{f.w.dice.Float64(), f.w.dice.Float64()} }
 
 // placeOf returns where the holder of a key is: at the site that a plan gives it, or else anywhere.
-func (w *World) placeOf(key quorum.PublicKey) place {
-	if plan := w.setup.Plan; plan != nil {
+func (f *fabric) placeOf(key quorum.PublicKey) place {
+	if plan := f.w.setup.Plan; plan != nil {
 		return place{x: (float64(plan.RTT.Site(key)) + 0.5) / float64(max(len(plan.RTT), 1))}
 	}
-	return w.newPlace()
+	return f.newPlace()
 }
 
-func (w *World) site(p place) int { return int(p.x * float64(len(w.setup.Plan.RTT))) }
+func (f *fabric) site(p place) int { return int(p.x * float64(len(f.w.setup.Plan.RTT))) }
 
 // leastLatency is what no frame takes less than.
-func (w *World) leastLatency() time.Duration {
+func (f *fabric) leastLatency() time.Duration {
+	w := f.w
 	switch plan := w.setup.Plan; {
 	case plan != nil && len(plan.RTT) > 0:
 		return time.Duration(slices.Min(slices.Concat(plan.RTT...)) / 2 * float64(time.Millisecond))
@@ -59,7 +68,7 @@ func (w *World) leastLatency() time.Duration {
 func (l *lane) latency(a, b place) time.Duration {
 	w := l.w
 	if plan := w.setup.Plan; plan != nil && len(plan.RTT) > 0 {
-		return time.Duration(plan.RTT[w.site(a)][w.site(b)] / 2 * float64(time.Millisecond))
+		return time.Duration(plan.RTT[w.fabric.site(a)][w.fabric.site(b)] / 2 * float64(time.Millisecond))
 	}
 	if w.setup.Uniform {
 		return w.setup.Latency
@@ -96,8 +105,8 @@ type cut struct {
 	mute, deaf bool
 }
 
-func (w *World) blocked(from, to *Node) bool {
-	for _, c := range w.cuts {
+func (f *fabric) blocked(from, to *Node) bool {
+	for _, c := range f.cuts {
 		if c.inside[from] != c.inside[to] && (c.inside[from] && c.mute || c.inside[to] && c.deaf) {
 			return true
 		}
@@ -132,7 +141,7 @@ func (n *Node) send(send core.Send) {
 	h.figures.Frames++
 	h.figures.Bytes += len(data)
 	h.countFrame(data)
-	if h.dice.chance(w.weather.Loss) {
+	if h.dice.chance(w.fabric.weather.Loss) {
 		return
 	}
 	if !n.tunnelled() {
@@ -155,8 +164,8 @@ func (n *Node) transmit(p *process, c *conn, data []byte, packets int64, queued 
 	w, h := n.w, n.host
 	at := max(n.leaves(len(data))+h.transit(n.place, c.peer.place), c.clear)
 	c.clear = at
-	if h.dice.chance(w.weather.Reordering) {
-		at += h.dice.between(0, w.weather.Delay)
+	if h.dice.chance(w.fabric.weather.Reordering) {
+		at += h.dice.between(0, w.fabric.weather.Delay)
 	}
 	arrive := func() { c.peer.arrive(n, p, c, data) }
 	if n.tunnelled() {
@@ -167,8 +176,8 @@ func (n *Node) transmit(p *process, c *conn, data []byte, packets int64, queued 
 		return
 	}
 	h.post(c.peer.host, at, arrive)
-	if h.dice.chance(w.weather.Duplication) {
-		h.post(c.peer.host, at+h.dice.between(0, w.weather.Delay), arrive)
+	if h.dice.chance(w.fabric.weather.Duplication) {
+		h.post(c.peer.host, at+h.dice.between(0, w.fabric.weather.Delay), arrive)
 	}
 }
 
@@ -188,7 +197,7 @@ func (n *Node) arrive(from *Node, p *process, c *conn, data []byte) {
 		at := h.now + after
 		h.reach(from.host, func() { from.lose(p, n.Contact.Key, c, at) })
 	}
-	if n.dark || w.blocked(from, n) {
+	if n.dark || w.fabric.blocked(from, n) {
 		reset(giveUp)
 		return
 	}
@@ -203,21 +212,21 @@ func (n *Node) arrive(from *Node, p *process, c *conn, data []byte) {
 	in.used = h.now
 	h.record(from.index, n.index, data)
 	w.traceFrame(from, n, data)
-	w.checkFrame(from, n, data)
+	w.onlyNew.checkFrame(from, n, data)
 	n.receive(from, p, c, in, data)
 }
 
 // dial returns the process that proves a contact's key at its endpoint, or else how long it takes to fail.
 func (n *Node) dial(contact chain.Contact) (*Node, time.Duration) {
 	w := n.w
-	listeners := w.listeners[contact.Endpoint]
+	listeners := w.fabric.listeners[contact.Endpoint]
 	if len(listeners) == 0 {
 		return nil, turnTime
 	}
 	to := listeners[n.index%len(listeners)] // twins share an endpoint, and each gets some of the callers
 	trip := n.host.latency(n.place, to.place)
 	switch {
-	case to.dark || w.blocked(n, to) || w.blocked(to, n) || to.Up() && to.paused:
+	case to.dark || w.fabric.blocked(n, to) || w.fabric.blocked(to, n) || to.Up() && to.paused:
 		return nil, giveUp
 	case !to.Up() || to.Contact.Key != contact.Key:
 		return nil, 2 * trip
@@ -337,17 +346,42 @@ func (n *Node) probe(contact chain.Contact) {
 }
 
 // hangUp tells the peers and clients of a process that has ended, unless its machine is dark.
-func (w *World) hangUp(n *Node, p *process) {
+func (f *fabric) hangUp(n *Node, p *process) {
 	if n.dark {
 		return
 	}
 	byPeer := func(a, b *conn) int { return cmp.Compare(a.peer.index, b.peer.index) }
 	for _, c := range slices.SortedFunc(maps.Values(p.conns), byPeer) {
-		if back := c.process.conns[n.Contact.Key]; back != nil && back.process == p && !w.blocked(n, c.peer) {
-			c.peer.lose(c.process, n.Contact.Key, back, w.now+w.latency(n.place, c.peer.place))
+		if back := c.process.conns[n.Contact.Key]; back != nil && back.process == p && !f.blocked(n, c.peer) {
+			c.peer.lose(c.process, n.Contact.Key, back, f.w.now+f.w.latency(n.place, c.peer.place))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.calls)) {
 		p.calls[id].answer(call.Refused{Reason: errDisconnected}, true)
 	}
+}
+
+func (f *fabric) cut(nodes []*Node, mute, deaf bool) *Outage {
+	c := &cut{map[*Node]bool{}, mute, deaf}
+	for _, n := range nodes {
+		c.inside[n] = true
+	}
+	f.cuts = append(f.cuts, c)
+	return f.w.outage(nodes, func() {
+		f.w.log.Info("sim: heal", "nodes", nodes)
+		f.cuts = slices.DeleteFunc(f.cuts, func(other *cut) bool { return other == c })
+	})
+}
+
+// nodeAt returns the node that serves an API, if any. Of twins, it is the first.
+func (f *fabric) nodeAt(api string) *Node {
+	for i := len(f.w.nodes) - 1; api == bootstrap && i >= 0; i-- {
+		if n := f.w.nodes[i]; n.Up() && !n.hostile {
+			return n
+		}
+	}
+	if listeners := f.listeners[api]; len(listeners) > 0 {
+		return listeners[0]
+	}
+	return nil
 }

@@ -19,10 +19,10 @@ func restoreRun(seed uint64, besieged bool, options Options) (Result, string) {
 	setup.Params.MinSeats, setup.Params.SplitSeats, setup.Params.MaxSeats = 7, 8, 10
 	setup.Sections = []Section{{Prefix("0"), 10}, {Prefix("1"), 10}}
 	w := New(setup)
-	w.plain = true
+	w.mixer.plain = true
 	const span, grace = 200 * time.Second, 15 * time.Minute
 	for at := time.Duration(0); at < span+grace; at += 10 * time.Second {
-		w.after(at, func() { w.stormy = w.now })
+		w.after(at, func() { w.deadlines.stormy = w.now })
 	}
 	w.Load(4, 1.5, span)
 	if besieged {
@@ -48,11 +48,11 @@ func restoreRun(seed uint64, besieged bool, options Options) (Result, string) {
 	w.Run(20 * time.Second)
 	switch members := honest(); churn {
 	case 1:
-		w.after(d.between(0, age+5*time.Second), func() { w.leave(members[0]) })
+		w.after(d.between(0, age+5*time.Second), func() { w.mixer.leave(members[0]) })
 	case 2:
-		w.after(d.between(0, age), func() { w.grow(10 * time.Second) })
+		w.after(d.between(0, age), func() { w.mixer.grow(10 * time.Second) })
 	case 3:
-		w.after(d.between(0, age), func() { w.shrink(5 * time.Second) })
+		w.after(d.between(0, age), func() { w.mixer.shrink(5 * time.Second) })
 	}
 	members, wipe := honest(), d.chance(0.2)
 	count := min(1+d.IntN(4), len(members))

@@ -24,7 +24,7 @@ func (c *linkCounter) Step(now time.Time, in core.Input) {
 		n, w := c.node, c.node.w
 		messages, _ := peer.Decode(frame.Data)
 		for _, m := range messages {
-			for _, parent := range w.ledger.parents(w.linksFor(n, m)) {
+			for _, parent := range w.ledger.parents(w.onlyNew.linksFor(n, m)) {
 				if _, held := n.disk.Get(shelved(linkShelf, parent)); held && w.now-n.learned.when(parent) > c.age {
 					*c.old++
 				}
@@ -34,7 +34,7 @@ func (c *linkCounter) Step(now time.Time, in core.Input) {
 	c.Machine.Step(now, in)
 }
 
-func (w *World) countOldLinks(age time.Duration) *int {
+func countOldLinks(w *World, age time.Duration) *int {
 	old := new(int)
 	for _, n := range w.Nodes() {
 		n.machine = &linkCounter{n.machine, n, age, old}
@@ -52,7 +52,7 @@ func TestAYieldIsNotSentAgainToThoseWhoHaveIt(t *testing.T) {
 	w.catch(t, "the yield", func() bool { return w.yielded("0") })
 	pause := w.Pause(w.ordinary("1")[:9]...)
 	w.Run(5 * time.Second)
-	old := w.countOldLinks(time.Second)
+	old := countOldLinks(w, time.Second)
 	if w.Run(2 * time.Minute); *old > 0 {
 		t.Errorf("in two minutes the sibling's members were sent %d links that they had", *old)
 	}
@@ -68,7 +68,7 @@ func TestMailBringsNoLinksToASectionThatHasFetchedThem(t *testing.T) {
 	s.Send(1, 100)
 	w.Run(5 * time.Second)
 	key := w.Section(s.from.Address)
-	w.awaitGeneration(key.Generation+2, 5*time.Minute)
+	awaitGeneration(w, key.Generation+2, 5*time.Minute)
 	w.Run(5 * time.Second)
 	key = w.Section(s.from.Address)
 	for _, n := range w.Members(s.to.Address) {
@@ -78,7 +78,7 @@ func TestMailBringsNoLinksToASectionThatHasFetchedThem(t *testing.T) {
 		return !slices.ContainsFunc(w.Members(s.to.Address), func(n *Node) bool { return w.archived(n).Head(s.from.Address).Ref != key.Ref })
 	})
 	w.Run(5 * time.Second)
-	old := w.countOldLinks(time.Second)
+	old := countOldLinks(w, time.Second)
 	s.Send(1, 100)
 	if w.Run(5 * time.Second); *old > 0 || s.Pending() > 0 || w.failed() {
 		t.Errorf("nodes were sent %d links that they had; %d messages lack a receipt; the checks say %v", *old, s.Pending(), w.violation)
@@ -88,7 +88,7 @@ func TestMailBringsNoLinksToASectionThatHasFetchedThem(t *testing.T) {
 func TestNoLinkComesTwiceInAMerge(t *testing.T) {
 	t.Parallel()
 	w := shortLived(1, 1, 1, "0", "1")
-	old := w.countOldLinks(0)
+	old := countOldLinks(w, 0)
 	_, far := w.anchor()
 	for _, n := range w.ordinary(far.String())[:3] {
 		n.Leave()

@@ -19,6 +19,14 @@ import (
 //
 // What is left is links that cross in flight. checkQuiet makes sure that it is no more than that.
 
+// onlyNew remembers what each node has said that it holds.
+type onlyNew struct {
+	w         *World
+	questions map[quorum.Hash]question
+	forwards  map[forwarding][]forward
+	quiet     *quiet // nil but during the last round of checkQuiet
+}
+
 // question is an Ask, a parcel or a greeting, all of which say what their node holds.
 type question struct {
 	asker *Node // nil once an attacker has had a hand in it, or in an answer
@@ -54,7 +62,7 @@ type learning struct {
 }
 
 func (l *learning) note(h *host, parent quorum.Hash) {
-	if len(h.w.lanes) > 0 && len(l.at) >= maxLearned {
+	if len(h.w.scheduler.lanes) > 0 && len(l.at) >= maxLearned {
 		l.at, l.by = nil, h.now
 	}
 	if l.at == nil {
@@ -71,8 +79,8 @@ func (l *learning) when(parent quorum.Hash) time.Duration {
 	return l.by
 }
 
-// checkOnlyNew takes a turn's writes and frames. It reads them on the lane, and observes only questions and answers.
-func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
+// checkTurn takes a turn's writes and frames. It reads them on the lane, and observes only questions and answers.
+func (o *onlyNew) checkTurn(n *Node, writes []write, sends []core.Send) {
 	for _, write := range writes {
 		if !write.existed && write.key[0] == chainTable && write.key[1] == linkShelf {
 			n.learned.note(n.host, quorum.Hash(write.key[2:]))
@@ -87,11 +95,11 @@ func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
 			last = send.Data
 			messages, _ = peer.Decode(last)
 			for _, m := range messages {
-				w.checkSaid(n, m)
+				o.w.answers.checkSaid(n, m)
 			}
 		}
 		for _, m := range messages {
-			if s := w.checkSent(n, send.To.Key, m); s != nil {
+			if s := o.checkSent(n, send.To.Key, m); s != nil {
 				steps = append(steps, s)
 			}
 		}
@@ -108,16 +116,17 @@ func (w *World) checkOnlyNew(n *Node, writes []write, sends []core.Send) {
 // step is the part of a message's check that needs the world's records.
 type step func()
 
-func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) step {
+func (o *onlyNew) checkSent(n *Node, to quorum.PublicKey, message peer.Message) step {
+	w := o.w
 	switch m := message.(type) {
 	case *peer.Ask:
 		return func() {
-			w.asked(n, askName(m.ID))
+			o.asked(n, askName(m.ID))
 		}
 	case *peer.Tell:
 		parents := w.ledger.parents(m.Links())
 		return func() {
-			w.answered(n, askName(m.ID), parents, m)
+			o.answered(n, askName(m.ID), parents, m)
 			w.ledger.noteShown(m.Links()...)
 		}
 	case *peer.Linked:
@@ -126,73 +135,74 @@ func (w *World) checkSent(n *Node, to quorum.PublicKey, message peer.Message) st
 		}
 	case *peer.Propose:
 		for i := range m.Proofs {
-			w.checkHanded(n, to, &m.Proofs[i])
+			o.checkHanded(n, to, &m.Proofs[i])
 		}
 	case *peer.Release:
 		if m.Proof != nil {
-			w.checkHanded(n, to, m.Proof)
+			o.checkHanded(n, to, m.Proof)
 		}
 	case *peer.Forward:
-		return w.checkForward(n, to, m)
+		return o.checkForward(n, to, m)
 	case *peer.Delivered:
-		return w.checkDelivered(n, to, m)
+		return o.checkDelivered(n, to, m)
 	case *peer.Greeting:
 		return func() {
-			w.asked(n, greetingName(n.Contact.Key, m.Token))
+			o.asked(n, greetingName(n.Contact.Key, m.Token))
 		}
 	case *peer.Certified:
 		parents := w.ledger.parents(m.Links)
-		return func() { w.answered(n, greetingName(to, m.Token), parents, m) }
+		return func() { o.answered(n, greetingName(to, m.Token), parents, m) }
 	case *peer.Receipt:
 		parents := w.ledger.parents(m.Links)
-		return func() { w.answered(n, parcelName(to, m.Token), parents, m) }
+		return func() { o.answered(n, parcelName(to, m.Token), parents, m) }
 	case *peer.Packet:
 		switch body, _ := peer.DecodeAs[peer.Message](m.Body); body := body.(type) {
 		case *peer.Ask:
-			return w.checkSent(n, to, body)
+			return o.checkSent(n, to, body)
 		case *peer.Parcel:
-			return w.checkParcel(n, m, body)
+			return o.checkParcel(n, m, body)
 		}
 	case *peer.Answer:
 		if tell, ok := peer.DecodeAs[*peer.Tell](m.Body); ok {
-			return w.checkSent(n, to, tell)
+			return o.checkSent(n, to, tell)
 		}
 	}
 	return nil
 }
 
-func (w *World) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
+func (o *onlyNew) checkParcel(n *Node, m *peer.Packet, parcel *peer.Parcel) step {
 	if (m.Hops != 1 || m.Passed) && !n.hostile {
 		return nil
 	}
-	return func() { w.asked(n, parcelName(parcel.From.Key, parcel.Token)) }
+	return func() { o.asked(n, parcelName(parcel.From.Key, parcel.Token)) }
 }
 
-func (w *World) checkForward(n *Node, to quorum.PublicKey, m *peer.Forward) step {
+func (o *onlyNew) checkForward(n *Node, to quorum.PublicKey, m *peer.Forward) step {
 	if n.hostile {
 		return nil
 	}
 	last := &m.Messages[len(m.Messages)-1]
 	name, number := forwarding{n.Contact.Key, to, last.Stream}, last.Number()
 	return func() {
-		w.forwards[name] = append(w.forwards[name], forward{question{n, w.now}, number})
+		o.forwards[name] = append(o.forwards[name], forward{question{n, o.w.now}, number})
 	}
 }
 
 // checkDelivered holds a receipt's proof against the oldest call that it answers.
-func (w *World) checkDelivered(n *Node, to quorum.PublicKey, m *peer.Delivered) step {
+func (o *onlyNew) checkDelivered(n *Node, to quorum.PublicKey, m *peer.Delivered) step {
+	w := o.w
 	name, parents := forwarding{to, n.Contact.Key, m.Receipt.Stream}, w.ledger.parents(m.Proof.Links)
 	covered := func(f forward) bool { return f.last <= m.Receipt.Position.Number }
 	return func() {
-		calls := w.forwards[name]
+		calls := o.forwards[name]
 		if i := slices.IndexFunc(calls, covered); i >= 0 && !n.hostile {
-			w.checkLacked(n, calls[i].question, parents, m)
+			o.checkLacked(n, calls[i].question, parents, m)
 		}
-		if w.weather != (Weather{}) || w.stormy > 0 && w.now-w.stormy < lull {
+		if w.fabric.weather != (Weather{}) || w.deadlines.stormy > 0 && w.now-w.deadlines.stormy < lull {
 			return // a late copy of any of them may yet be answered
 		}
-		if w.forwards[name] = slices.DeleteFunc(calls, covered); len(w.forwards[name]) == 0 {
-			delete(w.forwards, name)
+		if o.forwards[name] = slices.DeleteFunc(calls, covered); len(o.forwards[name]) == 0 {
+			delete(o.forwards, name)
 		}
 	}
 }
@@ -215,41 +225,42 @@ func parcelName(source quorum.PublicKey, token uint64) quorum.Hash {
 
 // asked notes a question.
 // A client's Ask, which a node passes on, has no name: App.add checks its answer.
-func (w *World) asked(n *Node, name quorum.Hash) {
-	_, seen := w.questions[name]
+func (o *onlyNew) asked(n *Node, name quorum.Hash) {
+	_, seen := o.questions[name]
 	switch {
 	case n.hostile || name == quorum.Hash{}:
-		w.questions[name] = question{nil, w.now}
+		o.questions[name] = question{nil, o.w.now}
 	case !seen:
-		w.questions[name] = question{n, w.now}
+		o.questions[name] = question{n, o.w.now}
 	}
 }
 
 // answered checks an answer, unless an attacker can have had a hand in it.
-func (w *World) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m peer.Message) {
+func (o *onlyNew) answered(n *Node, name quorum.Hash, parents []quorum.Hash, m peer.Message) {
 	if n.hostile {
-		w.questions[name] = question{nil, w.now}
+		o.questions[name] = question{nil, o.w.now}
 	}
-	w.checkLacked(n, w.questions[name], parents, m)
+	o.checkLacked(n, o.questions[name], parents, m)
 }
 
-func (w *World) checkLacked(n *Node, q question, parents []quorum.Hash, m peer.Message) {
+func (o *onlyNew) checkLacked(n *Node, q question, parents []quorum.Hash, m peer.Message) {
 	if q.asker == nil || len(parents) == 0 {
 		return
 	}
-	w.reach(q.asker.host, func() {
+	o.w.reach(q.asker.host, func() {
 		for _, parent := range parents {
 			if _, held := q.asker.disk.settled().Get(shelved(linkShelf, parent)); held && q.asker.learned.when(parent) < q.at {
-				q.asker.host.report(OnlyNew, "%v answered %v with the link from %v, which it had when it asked, in %s", n, q.asker, w.ledger.keys[parent].Ref, describe(m))
+				q.asker.host.report(OnlyNew, "%v answered %v with the link from %v, which it had when it asked, in %s",
+					n, q.asker, o.w.ledger.keys[parent].Ref, describe(m))
 			}
 		}
 	})
 }
 
-func (w *World) checkHanded(n *Node, to quorum.PublicKey, proof *chain.Proof) {
-	for _, parent := range w.ledger.parents(proof.Links) {
+func (o *onlyNew) checkHanded(n *Node, to quorum.PublicKey, proof *chain.Proof) {
+	for _, parent := range o.w.ledger.parents(proof.Links) {
 		if n.handed[handing{to, parent}] && !n.hostile {
-			n.host.report(OnlyNew, "%v handed %v the link from %v twice", n, w.byKey[to], w.ledger.keys[parent].Ref)
+			n.host.report(OnlyNew, "%v handed %v the link from %v twice", n, o.w.byKey[to], o.w.ledger.keys[parent].Ref)
 		}
 		n.handed[handing{to, parent}] = true
 	}

@@ -10,7 +10,7 @@ import (
 func TestAnOpenClientsNewStreamWaitsForAnothersAcceptedMail(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 0, 5, "0", "1")
-	sender, far := c.newPerson(2), "0"
+	sender, far := c.people.add(2), "0"
 	if Prefix(far).Contains(sender.address) {
 		far = "1"
 	}
@@ -24,7 +24,7 @@ func TestAnOpenClientsNewStreamWaitsForAnothersAcceptedMail(t *testing.T) {
 		d.life.write(reader.person, 100)
 		c.Run(10 * time.Second)
 	}
-	earlier, later := c.notes[0], c.notes[1]
+	earlier, later := c.people.notes[0], c.people.notes[1]
 	c.must(earlier.accepted && !earlier.receipt, "the first message is not accepted and slow")
 	c.must(!later.accepted, "the second message may overtake the first")
 	later.follows = append(later.follows, earlier)

@@ -11,17 +11,24 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
+// operator is the people who run the network.
+type operator struct {
+	w      *World
+	raised []string // why crashed nodes had to be brought back
+}
+
 // attend does what is left to people when faults have gone further than the
 // network is meant to heal by itself.
-func (w *World) attend() {
-	w.recall()
+func (op *operator) attend() {
+	w := op.w
+	op.recall()
 	for end := w.now + restLimit; !w.failed(); w.Run(5 * time.Second) {
 		if w.now > w.healed+w.Network.Params.Lifetime/2 && w.now == end-restLimit {
-			for _, l := range w.lapses() {
+			for _, l := range op.lapses() {
 				w.fail(Liveness, "%s, though nothing was wrong", l.what)
 			}
 		}
-		excused := w.excused()
+		excused := op.excused()
 		switch {
 		case len(excused) == 0:
 			return
@@ -30,39 +37,41 @@ func (w *World) attend() {
 		}
 		w.note("revival", "because", excused[0].what)
 		w.Revive()
-		w.recall()
-		w.calm, w.healed = w.now, w.now
+		op.recall()
+		w.deadlines.calm, w.healed = w.now, w.now
 	}
 }
 
 // recall brings crashed nodes back where a section would otherwise stop for
 // good. Faults are drawn to avoid that, but rosters change after the draw.
 // The run is checked to its end, but does not count as a pass: nobody could do this to a real network.
-func (w *World) recall() {
-	for e := w.stalled(); e != nil && !w.failed(); e = w.stalled() {
+func (op *operator) recall() {
+	w := op.w
+	for e := w.ledger.stalled(); e != nil && !w.failed(); e = w.ledger.stalled() {
 		recalled := false
-		for _, n := range w.members(e.Key) {
+		for _, n := range w.ledger.members(e.Key) {
 			if n.gone && !n.left && !n.attacking() {
 				w.note("recall", "node", n)
 				n.leaving, recalled = false, true
 				n.Start()
 			}
 		}
-		w.calm, w.healed = w.now, w.now
+		w.deadlines.calm, w.healed = w.now, w.now
 		if recalled {
-			w.raised = append(w.raised, fmt.Sprintf("at %.3fs, key %v had no quorum without them", w.now.Seconds(), e.Ref))
+			op.raised = append(op.raised,
+				fmt.Sprintf("at %.3fs, key %v had no quorum without them", w.now.Seconds(), e.Ref))
 		} else {
-			w.blame(e)
+			op.blame(e)
 		}
 	}
 }
 
 // blame ends a run in which a key has stalled and nobody can be recalled.
-func (w *World) blame(e *entry) {
-	if w.count(e.Key, func(n *Node) bool { return n.hostile || n.forgot >= 0 }) == 0 {
-		w.fail(Liveness, "members of %v left before it could do without them", e.Ref)
+func (op *operator) blame(e *entry) {
+	if op.w.ledger.count(e.Key, func(n *Node) bool { return n.hostile || n.forgot >= 0 }) == 0 {
+		op.w.fail(Liveness, "members of %v left before it could do without them", e.Ref)
 	} else {
-		w.fail(Assumptions, "key %v has no quorum of honest members left", e.Ref)
+		op.w.fail(Assumptions, "key %v has no quorum of honest members left", e.Ref)
 	}
 }
 
@@ -74,7 +83,8 @@ type lapse struct {
 }
 
 // lapses finds what has outlasted a key's lifetime: a section's silence or isolation, or an anchor's absence.
-func (w *World) lapses() (found []lapse) {
+func (op *operator) lapses() (found []lapse) {
+	w := op.w
 	note := func(key *chain.Key, format string, args ...any) {
 		if !key.Live(w.Network, w.Now()) {
 			found = append(found, lapse{fmt.Sprintf(format, args...), key.Prefix, key.Expiry(w.Network)})
@@ -82,7 +92,7 @@ func (w *World) lapses() (found []lapse) {
 	}
 	for _, head := range w.ledger.heads {
 		note(head.Key, "key %v has expired", &head.Ref)
-		if key := w.knownNextDoor(head); key != nil {
+		if key := op.knownNextDoor(head); key != nil {
 			note(key, "no neighbour has a live key of section %v", &head.Prefix)
 		}
 	}
@@ -105,13 +115,14 @@ func (w *World) lapses() (found []lapse) {
 
 // knownNextDoor returns a key of a section that a neighbour could vouch for, or else the last to have expired.
 // A vouch takes a quorum, so a neighbour can give none for a key that a blocking number of its honest members lack.
-func (w *World) knownNextDoor(section *entry) (newest *chain.Key) {
+func (op *operator) knownNextDoor(section *entry) (newest *chain.Key) {
+	w := op.w
 	for _, other := range w.ledger.heads {
 		if !other.Prefix.Neighbours(section.Prefix) {
 			continue
 		}
 		var held []*chain.Key
-		for _, n := range slices.DeleteFunc(w.members(other.Key), (*Node).Hostile) {
+		for _, n := range slices.DeleteFunc(w.ledger.members(other.Key), (*Node).Hostile) {
 			if key := n.newestOf(section.Prefix); key != nil {
 				held = append(held, key)
 			}
@@ -145,11 +156,13 @@ func (n *Node) newestOf(prefix address.Prefix) (newest *chain.Key) {
 
 // excused returns the lapses that the network need not mend by itself: those that came before the
 // end of an outage too long to heal unaided, or within the time that P4 allows for healing.
-func (w *World) excused() []lapse {
-	if w.outlasted.IsZero() {
+func (op *operator) excused() []lapse {
+	if op.w.deadlines.outlasted.IsZero() {
 		return nil
 	}
-	return slices.DeleteFunc(w.lapses(), func(l lapse) bool { return l.expiry.After(w.outlasted.Add(Deadline)) })
+	return slices.DeleteFunc(op.lapses(), func(l lapse) bool {
+		return l.expiry.After(op.w.deadlines.outlasted.Add(Deadline))
+	})
 }
 
 // Revive does what `lanternet checkpoint` does, with the keys of all anchors, and returns how many it signed.
@@ -165,7 +178,7 @@ func (w *World) Revive() int {
 	if err != nil {
 		w.fail(OneChain, "%v", err)
 	}
-	operator := &caller{host: w.clientHosts[0]}
+	operator := &caller{host: w.fleet.clientHosts[0]}
 	for _, draft := range drafts {
 		for _, anchor := range w.Network.Latest().Anchors {
 			if err := draft.Sign(w.Network, w.byKey[anchor.Key].signer); err != nil {

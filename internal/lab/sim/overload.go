@@ -90,7 +90,7 @@ func (o *overload) plan(seed uint64) *workload.Plan {
 func (o *overload) run(seed uint64, options Options) Result {
 	w := o.start(seed, options)
 	w.Run(o.span)
-	w.checkDrains(o.capacity() - o.rate)
+	checkDrains(w, o.capacity()-o.rate)
 	result := w.Result()
 	result.Mix, result.RealSize = o.String(), true
 	return result
@@ -104,16 +104,17 @@ func (o *overload) start(seed uint64, options Options) *World {
 		Hosts: Hosts{Count: o.hosts, Cores: ampleCores, ClientCores: ampleCores, Shared: o.shared}, untimed: true,
 	})
 	w.log.Info("sim: " + o.String())
-	w.playBy(plan, settling, o.apart)
+	playBy(w, plan, settling, o.apart)
 	w.Run(settling + warming)
-	w.squeeze(o.busy)
+	w.fleet.squeeze(o.busy)
 	w.Run(squeezed)
 	for _, trigger := range o.triggers {
 		switch trigger {
 		case burstName:
 			w.note(burstName) // the plan has it
 		case slowName:
-			w.slowHosts(shuffled(w.dice, w.hosts)[:max(int(o.share*float64(o.hosts)), 1)], o.slowdown).For(o.span)
+			w.fleet.slowHosts(shuffled(w.dice, w.fleet.hosts)[:max(int(o.share*float64(o.hosts)), 1)],
+				o.slowdown).For(o.span)
 		case backlogName:
 			away := pick(w.dice, []func(...*Node) *Outage{w.Pause, w.Partition, w.Kill})
 			away(shuffled(w.dice, w.Nodes())[:int(o.share/2*float64(o.nodes))]...).For(o.span)
@@ -122,43 +123,8 @@ func (o *overload) start(seed uint64, options Options) *World {
 	return w
 }
 
-// squeeze measures the hosts for a while, and then gives each so few cores that this is some share
-// of what it can do. One that had less to do than the average gets as many as that, since work moves.
-func (w *World) squeeze(busy float64) {
-	before := w.hostUse()
-	w.Run(gauging)
-	used, mean := w.hostUse(), time.Duration(0)
-	for i := range used {
-		used[i] -= before[i]
-		mean += used[i] / time.Duration(len(used))
-	}
-	for i, h := range w.hosts {
-		h.setCores(max(used[i], mean).Seconds() / gauging.Seconds() / busy)
-	}
-}
-
-func (w *World) hostUse() []time.Duration {
-	used := make([]time.Duration, len(w.hosts))
-	for i, h := range w.hosts {
-		used[i] = h.computed
-	}
-	return used
-}
-
-// slowHosts makes the cores of some hosts so many times slower.
-func (w *World) slowHosts(hosts []*host, times float64) *Outage {
-	scale := func(by float64) {
-		for _, h := range hosts {
-			h.speed *= by
-		}
-	}
-	w.note("slow hosts", "times", times)
-	scale(1 / times)
-	return w.outage(nil, func() { scale(times) })
-}
-
 // checkDrains checks that the backlog goes, given capacity for so many more messages a second than are coming.
-func (w *World) checkDrains(spare float64) {
+func checkDrains(w *World, spare float64) {
 	backlog := func() int { return w.figures.Messages - w.figures.Receipts }
 	first, oldest := backlog(), 0
 	limit := Deadline + time.Duration(float64(first)/(drainShare*spare)*float64(time.Second))

@@ -49,7 +49,7 @@ func TestTheCheckOfDrainingTellsAnOverloadThatEndsFromOneThatLasts(t *testing.T)
 	mild.span, mild.slowdown = time.Hour, 40 // beyond what longer batches can make up for
 	w := mild.start(1, Options{})
 	w.Run(15 * time.Second)
-	if w.checkDrains(mild.capacity() - mild.rate); w.violation == nil || w.violation.Promise != Drains {
+	if checkDrains(w, mild.capacity()-mild.rate); w.violation == nil || w.violation.Promise != Drains {
 		t.Errorf("on hosts that stay too slow, the verdict is %v", w.violation)
 	}
 }
@@ -60,7 +60,7 @@ func TestMembersSoonFeelAShortageOfCPUAndItsEnd(t *testing.T) {
 	w := o.start(1, Options{})
 	var members []*Node // reserves have no part in the mail
 	for _, key := range w.Sections() {
-		members = append(members, w.members(key.Key)...)
+		members = append(members, w.ledger.members(key.Key)...)
 	}
 	await := func(what string, feels func(time.Duration) bool) {
 		for took := time.Second; took <= 15*time.Second; took += time.Second { // no more often, since asking takes CPU too
@@ -76,7 +76,7 @@ func TestMembersSoonFeelAShortageOfCPUAndItsEnd(t *testing.T) {
 		}
 		t.Errorf("%s took over 15 s", what)
 	}
-	shortage := w.slowHosts(w.hosts, 30)
+	shortage := w.fleet.slowHosts(w.fleet.hosts, 30)
 	await("feeling the lag", func(late time.Duration) bool { return late >= load.Busy })
 	w.Run(5 * time.Second)
 	shortage.Heal()

@@ -42,11 +42,11 @@ func BenchmarkHandoverPause(b *testing.B) {
 		{"100,000 streams", whole, 100_000, leave},
 		{"a newcomer, 100 streams", whole, 100, func(w *World) { w.Join() }},
 		{"a newcomer, 10,000 streams", whole, 10_000, func(w *World) { w.Join() }},
-		{"one bad leader", whole, 100, func(w *World) { w.stallLeaders(1); leave(w) }},
-		{"two bad leaders", whole, 100, func(w *World) { w.stallLeaders(2); leave(w) }},
-		{"four bad leaders", whole, 100, func(w *World) { w.stallLeaders(4); leave(w) }},
-		{"junk, 16 messages each", whole, 100, func(w *World) { w.plantJunk(16); leave(w) }},
-		{"junk, 256 messages each", whole, 100, func(w *World) { w.plantJunk(256); leave(w) }},
+		{"one bad leader", whole, 100, func(w *World) { stallLeaders(w, 1); leave(w) }},
+		{"two bad leaders", whole, 100, func(w *World) { stallLeaders(w, 2); leave(w) }},
+		{"four bad leaders", whole, 100, func(w *World) { stallLeaders(w, 4); leave(w) }},
+		{"junk, 16 messages each", whole, 100, func(w *World) { plantJunk(w, 16); leave(w) }},
+		{"junk, 256 messages each", whole, 100, func(w *World) { plantJunk(w, 256); leave(w) }},
 		{"the side that yields", halves, 100, shrink("0")},
 		{"the side that yields, 10,000 streams", halves, 10_000, shrink("0")},
 		{"the side that absorbs", halves, 100, shrink("1")},
@@ -63,7 +63,7 @@ func BenchmarkHandoverPause(b *testing.B) {
 					w.After(at, func() { probe.Send(1, 0) })
 				}
 				s.begin(w)
-				worst = max(worst, w.longestPause(time.Minute))
+				worst = max(worst, longestPause(w, time.Minute))
 				if w.failed() || worst == 0 || len(w.Sections()) > 1 {
 					b.Fatalf("the pause was %v, there are %d sections, and the checks say %v", worst, len(w.Sections()), w.violation)
 				}
@@ -75,7 +75,7 @@ func BenchmarkHandoverPause(b *testing.B) {
 }
 
 // turnHostile has some members that do not lead ask to close the key and then take no part, so that every other is needed.
-func (w *World) turnHostile(count int) (moles []*mole, honest []*Node) {
+func turnHostile(w *World, count int) (moles []*mole, honest []*Node) {
 	followers := w.followers()
 	hostile := followers[len(followers)-count:]
 	for _, n := range hostile {
@@ -93,11 +93,11 @@ func (w *World) turnHostile(count int) (moles []*mole, honest []*Node) {
 }
 
 // placeJunk has some members give each honest one messages that no other has.
-func (w *World) placeJunk(members, messages, size int) { w.scatterJunk(members, 1, messages, size) }
+func placeJunk(w *World, members, messages, size int) { scatterJunk(w, members, 1, messages, size) }
 
 // scatterJunk does that on so many streams.
-func (w *World) scatterJunk(members, streams, messages, size int) {
-	moles, honest := w.turnHostile(members)
+func scatterJunk(w *World, members, streams, messages, size int) {
+	moles, honest := turnHostile(w, members)
 	for _, z := range moles {
 		for _, victim := range honest {
 			for range streams {
@@ -113,8 +113,8 @@ func (w *World) scatterJunk(members, streams, messages, size int) {
 
 // leaveBehind has a hostile third see to it that the next eight leaders miss some real mail of 64 KiB. Their
 // ignoring it stands in for a coordinator that leaves them out. All of it has receipts, so no allowance counts it.
-func (w *World) leaveBehind(messages int) {
-	w.turnHostile(8)
+func leaveBehind(w *World, messages int) {
+	turnHostile(w, 8)
 	var deaf []*mole
 	for _, n := range w.leaders(8) {
 		z := newMole(w, n)
@@ -161,7 +161,7 @@ func (w *World) fill(streams int) *Stream {
 	return apps[0].Open(apps[1])
 }
 
-func (w *World) longestPause(span time.Duration) (longest time.Duration) {
+func longestPause(w *World, span time.Duration) (longest time.Duration) {
 	signed := w.now
 	for end := w.now + span; w.now < end && !w.failed(); w.Run(pauseRoundTrip / 20) {
 		signing := map[chain.Ref]int{}
@@ -194,7 +194,7 @@ func (w *World) followers() []*Node {
 }
 
 // stallLeaders has the first leaders seal the key, and then propose nothing.
-func (w *World) stallLeaders(count int) {
+func stallLeaders(w *World, count int) {
 	key := w.Section(address.Address{}).Ref
 	for _, n := range w.leaders(count) {
 		newMole(w, n).mute = func(m peer.Message) bool {
@@ -206,7 +206,7 @@ func (w *World) stallLeaders(count int) {
 
 // plantJunk has a third of the members give each of the others its own messages of 1 KB, as soon as
 // a handover begins. That is too late for the snapshot. They report nothing, so that all of it must be copied.
-func (w *World) plantJunk(messages int) {
+func plantJunk(w *World, messages int) {
 	followers := w.followers()
 	hostile := followers[len(followers)-8:]
 	for _, n := range hostile {

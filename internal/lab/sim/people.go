@@ -16,6 +16,14 @@ import (
 // An App runs once, and keeps nothing. A person's devices have directories, and are killed, restored, copied and wiped as package client's
 // may be. Their streams may then fork or move, so they are judged only by what their applications are told, as a user would judge them.
 
+// people are all the persons of a run.
+type people struct {
+	w       *World
+	all     []*person
+	notes   []*note // that they have written
+	patient bool    // they are promised no time
+}
+
 // person is an identity.
 type person struct {
 	w       *World
@@ -100,10 +108,10 @@ type outflow struct {
 	ended    error // why it was abandoned
 }
 
-func (w *World) newPerson(devices int) *person {
-	p := &person{w: w, name: fmt.Sprintf("p%d", len(w.people)), secret: quorum.NewSecret(w.dice.seed())}
+func (ps *people) add(devices int) *person {
+	p := &person{w: ps.w, name: fmt.Sprintf("p%d", len(ps.all)), secret: quorum.NewSecret(ps.w.dice.seed())}
 	p.address = mail.AddressOf(p.secret.Public())
-	w.log.Info("sim: new person", "name", p.name, "address", p.address.Prefix(16), "devices", devices)
+	ps.w.log.Info("sim: new person", "name", p.name, "address", p.address.Prefix(16), "devices", devices)
 	for i := range devices {
 		d := &device{
 			person: p, name: fmt.Sprintf("%s.%d", p.name, i+1), dir: newDirectory(), backup: newDirectory(),
@@ -115,7 +123,7 @@ func (w *World) newPerson(devices int) *person {
 		p.devices = append(p.devices, d)
 		d.start(false)
 	}
-	w.people = append(w.people, p)
+	ps.all = append(ps.all, p)
 	return p
 }
 
@@ -128,19 +136,19 @@ func (d *device) start(woken bool) {
 	for _, key := range slices.Sorted(maps.Keys(d.dir.records)) {
 		config.Saved = append(config.Saved, clientcore.Record{Key: []byte(key), Value: d.dir.records[key]})
 	}
-	l.client = w.newClient(d.name, caller{w.clientHost(), w.newPlace()}, nil, config)
+	l.client = w.newClient(d.name, caller{w.fleet.clientHost(), w.fabric.newPlace()}, nil, config)
 	l.keep, d.life = l.save, l
 	for _, core := range must(l.machine.Restore(&l.identity, config.Saved)) {
 		o := l.open(core)
 		o.restored = !woken || d.dir.closed[core.Name()]
 		d.dir.closed[core.Name()] = o.restored
 		for _, signed := range core.Pending() {
-			o.queue = append(o.queue, w.noteIn(&signed.Message))
+			o.queue = append(o.queue, w.people.noteIn(&signed.Message))
 		}
 		o.follows = slices.Clone(o.queue)
 	}
 	l.inherited = map[*note]bool{}
-	for _, n := range w.notes {
+	for _, n := range w.people.notes {
 		l.inherited[n] = n.from.person == d.person && n.accepted
 	}
 	if w.dice.chance(0.5) { // as the commands do, and not every program
@@ -198,7 +206,7 @@ func (l *life) open(core *clientcore.Stream) *outflow {
 	return o
 }
 
-func (w *World) noteIn(m *mail.Message) *note { return w.notes[binary.BigEndian.Uint32(m.Payload)] }
+func (ps *people) noteIn(m *mail.Message) *note { return ps.notes[binary.BigEndian.Uint32(m.Payload)] }
 
 // write sends a note, as package client does.
 func (l *life) write(to *person, size int) {
@@ -228,8 +236,9 @@ func (l *life) write(to *person, size int) {
 	// All clocks agree, so it follows whatever has a receipt.
 	open := func(n *note) bool { return n.from.person != l.person || !n.receipt }
 	o.follows = slices.Concat(o.follows, slices.DeleteFunc(slices.Clone(to.inbound), open))
-	n := &note{id: len(w.notes), from: l.device, to: to, size: size, follows: o.follows}
-	w.notes, to.inbound, o.queue, o.follows = append(w.notes, n), append(to.inbound, n), append(o.queue, n), []*note{n}
+	n := &note{id: len(w.people.notes), from: l.device, to: to, size: size, follows: o.follows}
+	w.people.notes, to.inbound, o.queue, o.follows = append(w.people.notes, n), append(to.inbound, n),
+		append(o.queue, n), []*note{n}
 	salt := w.dice.Uint64()
 	sign := func(name mail.Stream, after mail.Position) (signed clientcore.Signed) {
 		signed.Message = mail.Message{Stream: name, After: after, Salt: salt, Payload: make([]byte, max(size, 4))}
@@ -253,7 +262,7 @@ func (o *outflow) hear(result clientcore.Result) {
 	case clientcore.Accepted:
 		for _, signed := range o.core.Pending() {
 			if signed.Message.Stream == r.Attestation.Stream && signed.Position.Number <= r.Attestation.Position.Number {
-				w.noteIn(&signed.Message).accepted = true
+				w.people.noteIn(&signed.Message).accepted = true
 			}
 		}
 	case clientcore.Delivered:
@@ -261,7 +270,7 @@ func (o *outflow) hear(result clientcore.Result) {
 			return // the result that follows does not say which
 		}
 		pending := o.core.Pending()
-		for len(o.queue) > 0 && (len(pending) == 0 || o.queue[0] != w.noteIn(&pending[0].Message)) {
+		for len(o.queue) > 0 && (len(pending) == 0 || o.queue[0] != w.people.noteIn(&pending[0].Message)) {
 			w.log.Info("sim: receipt", "note", o.queue[0])
 			o.queue[0].accepted, o.queue[0].receipt, o.queue = true, true, o.queue[1:]
 			w.figures.Receipts++
@@ -327,7 +336,7 @@ func (r *perusal) hear(result clientcore.Result) {
 func (l *life) lacks(n *note) bool { return !l.had[n] && !l.acked[n] }
 
 func (l *life) take(letter *clientcore.Arrived, acknowledges float64) {
-	w, n, name := l.w, l.w.noteIn(&letter.Message), l.device.name
+	w, n, name := l.w, l.w.people.noteIn(&letter.Message), l.device.name
 	w.log.Info("sim: read", "device", name, "note", n, "rank", letter.Message.Rank, "unchecked", letter.Unchecked, "missed", letter.Missed)
 	switch i := slices.IndexFunc(n.follows, func(before *note) bool { return l.lacks(before) && (before.accepted || !before.from.forgetful) }); {
 	case n.to != l.person:
@@ -394,19 +403,20 @@ func (l *life) countMissed() {
 }
 
 // live has people write, read, and suffer what their devices do, until some time.
-func (w *World) live(rate, mishaps float64, largest int, end time.Duration) {
+func (ps *people) live(rate, mishaps float64, largest int, end time.Duration) {
+	w := ps.w
 	var next func()
 	next = func() {
 		if w.now > end {
 			return
 		}
 		w.after(time.Duration(w.dice.ExpFloat64()/rate*float64(time.Second)), next)
-		d := pick(w.dice, pick(w.dice, w.people).devices)
+		d := pick(w.dice, pick(w.dice, ps.all).devices)
 		switch l, lot := d.life, w.dice.IntN(20); {
 		case w.dice.chance(mishaps):
 			d.suffer()
 		case lot < 12:
-			to, size := pick(w.dice, w.people), w.dice.IntN(pick(w.dice, []int{100, 100, largest}))
+			to, size := pick(w.dice, ps.all), w.dice.IntN(pick(w.dice, []int{100, 100, largest}))
 			for range pick(w.dice, []int{1, 1, 1, 2, 6}) {
 				l.write(to, size)
 			}
@@ -430,7 +440,8 @@ func (w *World) live(rate, mishaps float64, largest int, end time.Duration) {
 
 func (d *device) suffer() {
 	lot := d.w.dice.IntN(10)
-	if d.person != d.w.people[0] && lot >= 7 || lot >= 9 { // the first is spared more often, since less can be demanded for the forgetful
+	// The first is spared more often, since less can be demanded for the forgetful.
+	if d.person != d.w.people.all[0] && lot >= 7 || lot >= 9 {
 		d.forgetful = true
 		switch d.w.dice.IntN(6) {
 		case 4, 5:
@@ -462,7 +473,9 @@ func (d *device) clone() {
 		first.input(clientcore.Cancel{Task: &r.task})
 	}
 	for _, o := range first.flows {
-		to := w.people[slices.IndexFunc(w.people, func(p *person) bool { return p.address == o.core.Name().Recipient })]
+		to := w.people.all[slices.IndexFunc(w.people.all, func(p *person) bool {
+			return p.address == o.core.Name().Recipient
+		})]
 		for range w.dice.IntN(5) {
 			w.after(w.dice.between(0, 2*w.setup.Latency), func() {
 				if l := pick(w.dice, lives); !l.dead {
@@ -474,10 +487,11 @@ func (d *device) clone() {
 	w.after(w.dice.between(0, 5*time.Second), first.kill)
 }
 
-// settlePeople demands, of a network that has healed, that all mail gets its receipt and is read, and that none comes back once it is flushed.
-func (w *World) settlePeople() {
+// settle demands, of a network that has healed, that all mail gets its receipt and is read, and that none
+// comes back once it is flushed.
+func (ps *people) settle() {
 	var devices []*device
-	for _, p := range w.people {
+	for _, p := range ps.all {
 		devices = append(devices, p.devices...)
 	}
 	// Mail may wait for room, which only reading makes.
@@ -487,7 +501,7 @@ func (w *World) settlePeople() {
 			d.life.ack(len(d.life.unacked) - 1)
 		}
 	}
-	w.demand(devices, func(d *device) string {
+	ps.demand(devices, func(d *device) string {
 		for _, o := range d.life.flows {
 			if len(o.queue) > 0 {
 				return fmt.Sprintf("has no receipt for %v: %v, %v", o.queue[0], o.core.Refusal(), o.core.Trouble())
@@ -499,17 +513,17 @@ func (w *World) settlePeople() {
 		return ""
 	})
 	flushes := map[*device]*bool{}
-	w.Run(time.Second)
+	ps.w.Run(time.Second)
 	for _, d := range devices {
 		flushes[d] = d.life.flush()
 	}
-	w.demand(devices, func(d *device) string { return map[bool]string{false: "cannot flush"}[*flushes[d]] })
+	ps.demand(devices, func(d *device) string { return map[bool]string{false: "cannot flush"}[*flushes[d]] })
 	for _, d := range devices {
 		d.forgetful = true
 		d.restart("wiped", newDirectory(), false)
 		d.life.peruse(true, 1, 0)
 	}
-	w.demand(devices, func(d *device) string {
+	ps.demand(devices, func(d *device) string {
 		if r := d.life.perusal; !r.whole {
 			return fmt.Sprintf("cannot drain: %v", r.task.Trouble())
 		}
@@ -518,15 +532,17 @@ func (w *World) settlePeople() {
 }
 
 // demand fails the run unless, within the deadline, no device has anything to complain of.
-func (w *World) demand(devices []*device, complaint func(*device) string) {
+func (ps *people) demand(devices []*device, complaint func(*device) string) {
+	w := ps.w
 	content := func() bool { return !slices.ContainsFunc(devices, func(d *device) bool { return complaint(d) != "" }) }
 	limit := Deadline + lull
-	if w.patient {
+	if ps.patient {
 		limit = 2 * restLimit // a backlog goes only as fast as room, lines and cores allow
 	}
 	// The time runs only while the audit finds nothing wrong, and no operator is needed.
-	for since := w.now; !w.failed() && !content() && w.now < max(since, w.healed, w.calm)+limit; w.Run(500 * time.Millisecond) {
-		w.attend()
+	for since := w.now; !w.failed() && !content() && w.now < max(since, w.healed,
+		w.deadlines.calm)+limit; w.Run(500 * time.Millisecond) {
+		w.operator.attend()
 	}
 	if !w.failed() && !content() {
 		for _, d := range devices {

@@ -41,7 +41,7 @@ func (f *feeder) feed(id call.ID) {
 	l, key := f.stream.letters[f.next], w.Section(f.stream.from.Address)
 	f.next++
 	a := mail.Attestation{Claim: mail.Claim{Box: mail.Outbox, Stream: f.stream.name, Position: l.position}, Key: key.Ref}
-	for seat, n := range w.members(key.Key) {
+	for seat, n := range w.ledger.members(key.Key) {
 		a.Certificate.Signers = a.Certificate.Signers.With(seat)
 		a.Certificate.Signatures = append(a.Certificate.Signatures, w.Network.Sign(n.secret, a.Digest(w.Network)))
 	}
@@ -50,7 +50,7 @@ func (f *feeder) feed(id call.ID) {
 }
 
 // trapReader makes the first of some members that a reader turns to a feeder.
-func (w *World) trapReader(members []*Node, f *feeder) {
+func trapReader(w *World, members []*Node, f *feeder) {
 	for _, n := range members {
 		n.machine = &readerTrap{n.machine, func(id call.ID, read call.Read) bool {
 			if f.node == nil {
@@ -79,7 +79,7 @@ func TestAMemberCannotPutOffASalvage(t *testing.T) {
 						survivors = append(survivors, n)
 					}
 				}
-				w.trapReader(survivors, &feeder{w: w, stream: junk, every: 20 * time.Second})
+				trapReader(w, survivors, &feeder{w: w, stream: junk, every: 20 * time.Second})
 			}
 			began := w.now
 			s.to.startReading(&reading{salvage: true}, true)
@@ -102,7 +102,7 @@ func TestAMemberCannotKeepAReaderToItself(t *testing.T) {
 			junk := w.NewApp(Prefix("0")).Open(s.to)
 			junk.Send(200, size)
 			w.Await("the accomplice's receipts", time.Minute, func() bool { return junk.Pending() == 0 })
-			w.trapReader(w.Members(s.to.Address), &feeder{w: w, stream: junk, every: 800 * time.Millisecond})
+			trapReader(w, w.Members(s.to.Address), &feeder{w: w, stream: junk, every: 800 * time.Millisecond})
 			began := w.now
 			s.to.startReading(&reading{salvage: true}, drain) // as `lanternet recv` does
 			w.runUntil(2*time.Minute, func() bool { return s.Unread() == 0 })

@@ -15,7 +15,7 @@ func TestARefoundedSectionGivesNoStreamUpWhileMailMayBeHandedIn(t *testing.T) {
 	s := smallStricken(t)
 	victim := s.victim()
 	lost := s.ordinary(victim)[:5]
-	survivors := slices.DeleteFunc(s.members(s.key(victim).Key), func(n *Node) bool { return slices.Contains(lost, n) })
+	survivors := slices.DeleteFunc(s.ledger.members(s.key(victim).Key), func(n *Node) bool { return slices.Contains(lost, n) })
 	away := s.Partition(survivors...)
 	s.exchange(Deadline)
 	outage := s.PowerOff(lost...)
@@ -31,7 +31,7 @@ func TestARefoundedSectionGivesNoStreamUpWhileMailMayBeHandedIn(t *testing.T) {
 	s.staysStopped(5 * time.Minute)
 	outage.Heal()
 	s.Await("all mail", 5*time.Minute, func() bool {
-		return !slices.ContainsFunc(s.post.letters, func(l *letter) bool { return !s.recorded(l) })
+		return !slices.ContainsFunc(s.post.letters, func(l *letter) bool { return !s.holdings.recorded(l) })
 	})
 	s.exchange(Deadline)
 	s.finish()

@@ -57,7 +57,7 @@ func (s *stricken) votesFor(from quorum.PublicKey, petition *peer.Petition) (cou
 
 func (s *stricken) forge(key chain.Trusted, count int) (links []chain.Link) {
 	s.enemy.forked = append(s.enemy.forked, key.Ref)
-	for _, m := range s.falseRenewals(key, count) {
+	for _, m := range falseRenewals(s.World, key, count) {
 		links = append(links, m.(*peer.Linked).Link)
 	}
 	return links
@@ -92,7 +92,7 @@ func TestRescue(t *testing.T) {
 		victim := s.victim()
 		lost := s.ordinary(victim)[:5]
 		isLost := func(n *Node) bool { return slices.Contains(lost, n) }
-		survivors := slices.DeleteFunc(s.members(s.key(victim).Key), isLost)
+		survivors := slices.DeleteFunc(s.ledger.members(s.key(victim).Key), isLost)
 		away := s.Partition(survivors...)
 		s.exchange(Deadline)
 		outage := s.PowerOff(lost...)
@@ -102,7 +102,7 @@ func TestRescue(t *testing.T) {
 		s.order(map[survey.Cause]int{survey.NoQuorum: 1}).Deliver()
 		s.Await("a live key", 3*time.Minute, func() bool { return s.key(victim).Live(s.Network, s.Now()) })
 		s.Run(time.Minute)
-		if !slices.ContainsFunc(s.post.letters, func(l *letter) bool { return !s.recorded(l) }) {
+		if !slices.ContainsFunc(s.post.letters, func(l *letter) bool { return !s.holdings.recorded(l) }) {
 			t.Fatal("the survivors lack no mail")
 		}
 		outage.Heal()
@@ -125,7 +125,7 @@ func TestRescue(t *testing.T) {
 	attempt(t, "AllDisksAreOlderThanTheKey", func(t *testing.T) {
 		s := smallStricken(t)
 		victim := s.victim()
-		members, before := s.members(s.key(victim).Key), s.key(victim).Ref
+		members, before := s.ledger.members(s.key(victim).Key), s.key(victim).Ref
 		for _, n := range members {
 			n.Backup()
 		}

@@ -118,7 +118,7 @@ func (s *stricken) finish() {
 		}
 	}
 	if result := s.Finish(); !result.Passed() {
-		s.t.Errorf("the checks say %v, and raised %v", s.violation, s.raised)
+		s.t.Errorf("the checks say %v, and raised %v", s.violation, s.operator.raised)
 	}
 }
 

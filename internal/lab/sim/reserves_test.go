@@ -119,7 +119,7 @@ func TestADismissalLeavesEverySectionAQuorum(t *testing.T) {
 	reserve.hostile, reserve.besieging, member.besieging = true, true, true
 	for !sealed && w.step(time.Minute) {
 	}
-	w.dismiss()
+	w.enemy.dismiss()
 	if result := w.Finish(); !result.Passed() || result.Faults["attacker gives up"] != 1 {
 		t.Errorf("%v, after %v", result.Violation, result.Faults)
 	}

@@ -100,10 +100,11 @@ func (r *Result) Passed() bool { return r.Violation == nil && len(r.Raised) == 0
 
 // Result returns the outcome so far.
 func (w *World) Result() Result {
-	w.figures.Simulated, w.figures.Attacks = w.now, w.attackCounts()
+	w.figures.Simulated, w.figures.Attacks = w.now, w.enemy.counts()
 	trace := w.trace
-	for _, l := range w.lanes {
+	for _, l := range w.scheduler.lanes {
 		trace = fold(trace, l.trace)
 	}
-	return Result{Seed: w.setup.Seed, Violation: w.violation, Raised: w.raised, Trace: trace, Figures: w.figures}
+	return Result{Seed: w.setup.Seed, Violation: w.violation, Raised: w.operator.raised, Trace: trace,
+		Figures: w.figures}
 }

@@ -31,10 +31,10 @@ func shortLived(seed uint64, anchors, links int, prefixes ...string) *World {
 }
 
 // falseRenewals has the quorum of an expired key sign so many different successors.
-func (w *World) falseRenewals(key chain.Trusted, count int) (links []peer.Message) {
+func falseRenewals(w *World, key chain.Trusted, count int) (links []peer.Message) {
 	for i := range count {
 		link := chain.Link{Statement: chain.Statement{Parent: key.Ref.ID, Birth: chain.Millis(w.Now()), Roots: [2]quorum.Hash{{1, byte(i), byte(i >> 8)}}}}
-		for seat, n := range w.members(key.Key) {
+		for seat, n := range w.ledger.members(key.Key) {
 			link.Certificate.Signers = link.Certificate.Signers.With(seat)
 			link.Certificate.Signatures = append(link.Certificate.Signatures, w.Network.Sign(n.secret, link.Digest(w.Network)))
 		}
@@ -57,7 +57,7 @@ func TestFalseLinksOfAnotherSectionDoNotKeepASectionFromBeingRevived(t *testing.
 			forger.hostile = true
 			forger.Start()
 			forger.machine = inert{}
-			fakes := w.falseRenewals(old, 1100)
+			fakes := falseRenewals(w, old, 1100)
 			flood := func() {
 				for _, n := range victims {
 					for frame := range slices.Chunk(fakes, 100) {
@@ -100,7 +100,7 @@ func TestALinkThatAFloodPushedOutIsNotLost(t *testing.T) {
 	forger.hostile = true
 	forger.Start()
 	forger.machine = inert{}
-	fakes := w.falseRenewals(old, 1100)
+	fakes := falseRenewals(w, old, 1100)
 	if w.Revive() == 0 { // whose calls have yet to arrive
 		t.Fatal("the operator could sign nothing")
 	}
@@ -154,12 +154,12 @@ func TestASectionThatReturnsAsItsKeyExpiresLosesNoMail(t *testing.T) {
 	}
 }
 
-func (w *World) anchorNodes() []*Node {
+func anchorNodes(w *World) []*Node {
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *Node) bool { return !n.anchor })
 }
 
 // startsNewClient reports whether a client that has only the network file gets a receipt.
-func (w *World) startsNewClient() bool {
+func startsNewClient(w *World) bool {
 	s := w.NewApp(Prefix("01")).Open(w.NewApp(Prefix("10")))
 	s.Send(1, 100)
 	return w.runUntil(time.Minute, func() bool { return s.Pending() == 0 }) && !w.failed()
@@ -178,7 +178,7 @@ func TestAnchorsThatComeBackSignAgain(t *testing.T) {
 						prefixes = append(prefixes, fmt.Sprintf("%04b", i))
 					}
 					w := shortLived(2, 3, 300, prefixes...)
-					anchors := w.anchorNodes()[:count]
+					anchors := anchorNodes(w)[:count]
 					for _, n := range anchors {
 						n.Backup()
 					}
@@ -202,7 +202,7 @@ func TestAnchorsThatComeBackSignAgain(t *testing.T) {
 						w.Revive()
 					}
 					t.Log("runs of the command:", runs)
-					if allowed := count / 2; runs > allowed || !back() || !w.startsNewClient() {
+					if allowed := count / 2; runs > allowed || !back() || !startsNewClient(w) {
 						t.Errorf("after %d runs of the command the anchors are back: %v; the checks say %v", runs, back(), w.violation)
 					}
 				})
@@ -212,7 +212,7 @@ func TestAnchorsThatComeBackSignAgain(t *testing.T) {
 }
 
 // reviveNear does what operating.md says for an anchor that was away: it names the anchor, its section and the neighbours of that.
-func (w *World) reviveNear(anchor *Node) {
+func reviveNear(w *World, anchor *Node) {
 	status, _ := anchor.Status()
 	home := w.Section(status.Node.Address).Prefix
 	reports, nodes := checkpoint.Reports{}, map[string]*Node{}
@@ -228,7 +228,7 @@ func (w *World) reviveNear(anchor *Node) {
 		}
 		signed, _ := draft.Checkpoint(w.Network)
 		for _, url := range reports.Lagging(signed.For) {
-			(&caller{host: w.clientHosts[0]}).call(nodes[url], call.Revive{Checkpoint: signed}, func(call.Event) {})
+			(&caller{host: w.fleet.clientHosts[0]}).call(nodes[url], call.Revive{Checkpoint: signed}, func(call.Event) {})
 		}
 	}
 }
@@ -243,7 +243,7 @@ func TestTheOnlyAnchorComesBackFromAnEmptyDisk(t *testing.T) {
 				prefixes = append(prefixes, fmt.Sprintf("%04b", i))
 			}
 			w := shortLived(seed, 1, 300, prefixes...)
-			anchor := w.anchorNodes()[0]
+			anchor := anchorNodes(w)[0]
 			off := w.Kill(anchor)
 			anchor.Wipe()
 			w.Run(time.Minute)
@@ -252,9 +252,9 @@ func TestTheOnlyAnchorComesBackFromAnEmptyDisk(t *testing.T) {
 			for ; !w.runUntil(time.Minute, func() bool { return placed(anchor) }) && runs < 4; runs++ {
 				status, _ := anchor.Status()
 				t.Log("it is", status.Stage, "at", status.Node.Address.Prefix(4), "under", status.Ref)
-				w.reviveNear(anchor)
+				reviveNear(w, anchor)
 			}
-			if t.Log("runs of the command:", runs); !placed(anchor) || !w.startsNewClient() {
+			if t.Log("runs of the command:", runs); !placed(anchor) || !startsNewClient(w) {
 				t.Errorf("after %d runs of the command the anchor has a place: %v; the checks say %v", runs, placed(anchor), w.violation)
 			}
 		})
@@ -330,13 +330,13 @@ func TestACheckpointConfirmsAKeyWhoseLinkWasCheckedAndDropped(t *testing.T) {
 	// One long false chain pushes out links, but leaves the marker of where the true one ended.
 	var fakes []chain.Link
 	for range 1100 {
-		fakes = append(fakes, w.falseRenewals(old, 1)[0].(*peer.Linked).Link)
+		fakes = append(fakes, falseRenewals(w, old, 1)[0].(*peer.Linked).Link)
 		child := must(fakes[len(fakes)-1].Apply(w.Network, old.Key))[0]
 		old = chain.Trusted{Key: child, Ref: child.Ref(w.Network)}
 	}
-	for _, name := range slices.SortedFunc(maps.Keys(w.questions), func(a, b quorum.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, name := range slices.SortedFunc(maps.Keys(w.onlyNew.questions), func(a, b quorum.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		for page := range slices.Chunk(fakes, chain.PageLinks) {
-			if w.questions[name].asker == neighbour {
+			if w.onlyNew.questions[name].asker == neighbour {
 				tell := &peer.Tell{ID: binary.BigEndian.Uint64(name[:]), Proof: chain.Proof{Links: page}}
 				neighbour.input(core.Frame{From: forger.Contact.Key, Data: peer.Encode(tell)})
 			}
@@ -346,7 +346,7 @@ func TestACheckpointConfirmsAKeyWhoseLinkWasCheckedAndDropped(t *testing.T) {
 	signer := w.byKey[w.Network.Latest().Anchors[0].Key].signer
 	draft.Certificate.Signers = draft.Certificate.Signers.With(0)
 	draft.Certificate.Signatures = []quorum.Signature{w.Network.Sign(signer, chain.CheckpointDigest(w.Network, draft.For))}
-	(&caller{host: w.clientHosts[0]}).call(neighbour, call.Revive{Checkpoint: draft}, func(call.Event) {})
+	(&caller{host: w.fleet.clientHosts[0]}).call(neighbour, call.Revive{Checkpoint: draft}, func(call.Event) {})
 	w.Run(time.Second)
 	v := w.archived(neighbour)
 	if _, held := v.Successor(expired.Ref.ID); held || v.Head(Prefix("1").First()).Ref != draft.For || w.failed() {

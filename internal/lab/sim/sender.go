@@ -99,7 +99,7 @@ func (s *Stream) hear(result clientcore.Result) {
 	case clientcore.Accepted:
 		s.promised += uint64(len(s.covered(r.Attestation, s.promised)))
 		if r.Attestation.Box == mail.Outbox {
-			w.checkAttestation(r.Attestation, nil) // the letters were, with the first certificate
+			w.answers.checkAttestation(r.Attestation, nil) // the letters were, with the first certificate
 		}
 		if !r.Attestation.Accepts() {
 			w.fail(Genuine, "%v took a certificate that no quorum keeps for an acceptance of %v", s.from, s)
@@ -110,7 +110,7 @@ func (s *Stream) hear(result clientcore.Result) {
 			return
 		}
 		if r.Attestation.Box == mail.Outbox {
-			w.checkAttestation(r.Attestation, fresh)
+			w.answers.checkAttestation(r.Attestation, fresh)
 		}
 		s.slowest, s.accepted = max(s.slowest, w.now-fresh[0].posted), fresh[len(fresh)-1].Number()
 	case clientcore.Delivered:
@@ -118,7 +118,7 @@ func (s *Stream) hear(result clientcore.Result) {
 		if r.Attestation.Box != mail.Inbox {
 			w.fail(Genuine, "%v took an acceptance for a receipt of %v", s.from, s)
 		}
-		w.checkAttestation(r.Attestation, fresh)
+		w.answers.checkAttestation(r.Attestation, fresh)
 		for _, l := range fresh {
 			l.receipted, l.crossed = w.now, len(r.Path)
 		}
@@ -148,7 +148,7 @@ func (s *Stream) overdue() *letter {
 	s.arrived = max(s.arrived, s.delivered)
 	if !w.setup.Resend {
 		s.arrived = max(s.arrived, s.read)
-		for s.arrived < s.sent() && w.recorded(s.letters[s.arrived]) {
+		for s.arrived < s.sent() && w.holdings.recorded(s.letters[s.arrived]) {
 			s.arrived++
 		}
 	}

@@ -14,46 +14,46 @@ import (
 // A client that is handed such a proof takes the node for a liar. Cargo that a relay passes on unread is not its word.
 
 // checkReply takes what an honest node says to a client.
-func (w *World) checkReply(n *Node, event call.Event) {
+func (an *answers) checkReply(n *Node, event call.Event) {
 	switch event := event.(type) {
 	case call.Proved:
-		w.checkProof(n, &event.Proof, "a client")
+		an.checkProof(n, &event.Proof, "a client")
 	case call.Delivered:
-		w.checkProof(n, &event.Proof, "a client, with a receipt,")
+		an.checkProof(n, &event.Proof, "a client, with a receipt,")
 	}
 }
 
 // checkSaid takes what an honest node says to a peer.
-func (w *World) checkSaid(n *Node, message peer.Message) {
+func (an *answers) checkSaid(n *Node, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.Tell:
 		for i := range m.Earlier {
-			w.checkProof(n, &m.Earlier[i], "a peer that asked")
+			an.checkProof(n, &m.Earlier[i], "a peer that asked")
 		}
-		w.checkProof(n, &m.Proof, "a peer that asked")
+		an.checkProof(n, &m.Proof, "a peer that asked")
 	case *peer.Delivered:
-		w.checkProof(n, &m.Proof, "a member, with a receipt,")
+		an.checkProof(n, &m.Proof, "a member, with a receipt,")
 	case *peer.Release:
 		if m.Proof != nil {
-			w.checkProof(n, m.Proof, "its members, with a receipt,")
+			an.checkProof(n, m.Proof, "its members, with a receipt,")
 		}
 	case *peer.Propose:
 		for i := range m.Proofs {
-			w.checkProof(n, &m.Proofs[i], "its voters")
+			an.checkProof(n, &m.Proofs[i], "its voters")
 		}
 	}
 }
 
-func (w *World) checkProof(n *Node, proof *chain.Proof, whom string) {
+func (an *answers) checkProof(n *Node, proof *chain.Proof, whom string) {
 	if n.hostile {
 		return
 	}
-	if w.ledger.genuine(proof) == nil {
+	if an.w.ledger.genuine(proof) == nil {
 		return
 	}
 	n.host.observe(func() { // the ledger may have yet to take in what was made in this window
-		if err := w.ledger.genuine(proof); err != nil {
-			w.fail(Genuine, "%v served %s %v", n, whom, err)
+		if err := an.w.ledger.genuine(proof); err != nil {
+			an.w.fail(Genuine, "%v served %s %v", n, whom, err)
 		}
 	})
 }

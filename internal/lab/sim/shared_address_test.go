@@ -15,7 +15,7 @@ func TestNodesAtOneAddressGetTheirTicketsOneAfterAnother(t *testing.T) {
 	w := ticketed(limits, Section{Prefix("*"), 6})
 	var nodes []*Node
 	for port := range 8 {
-		nodes = append(nodes, w.joinAt(fmt.Sprint("198.51.100.1:", port+1)))
+		nodes = append(nodes, joinAt(w, fmt.Sprint("198.51.100.1:", port+1)))
 	}
 	w.Run(time.Minute) // The address pays for eight tickets in 16 s.
 	waiting := slices.DeleteFunc(nodes, func(n *Node) bool { return !n.admission().Expires.IsZero() })

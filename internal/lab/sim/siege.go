@@ -14,7 +14,8 @@ import (
 // would welcome that, but no promise holds there. So just as many give up as keep the run within the assumptions.
 
 // planSiege draws the attackers' tricks and their moment, and describes them.
-func (w *World) planSiege(d dice, kinds []attack.Kind, span time.Duration) (moment string) {
+func (en *enemy) planSiege(d dice, kinds []attack.Kind, span time.Duration) (moment string) {
+	w := en.w
 	w.enemy.besieged = true
 	begin := func() { w.Besiege(kinds...) }
 	switch d.IntN(4) {
@@ -25,7 +26,7 @@ func (w *World) planSiege(d dice, kinds []attack.Kind, span time.Duration) (mome
 		w.when(span/2, func() bool { return len(w.ledger.links) > 0 }, begin)
 		return "in the first handover"
 	case 2:
-		w.when(span/2, func() bool { return w.calm > 0 && len(w.outages) == 0 }, begin)
+		w.when(span/2, func() bool { return w.deadlines.calm > 0 && len(w.outages) == 0 }, begin)
 		return "as the first outage heals"
 	}
 	w.after(0, begin)
@@ -47,8 +48,8 @@ func (w *World) Besiege(kinds ...attack.Kind) {
 	w.enemy.besieged = true
 	for _, head := range slices.Clone(w.ledger.heads) {
 		var group []*Node
-		for _, n := range shuffled(w.dice, w.members(head.Key)) {
-			if w.sound(n) && w.bearable(n) {
+		for _, n := range shuffled(w.dice, w.ledger.members(head.Key)) {
+			if w.assumptions.sound(n) && w.assumptions.bearable(n) {
 				n.hostile, n.besieging, group = true, true, append(group, n)
 			}
 		}
@@ -58,7 +59,7 @@ func (w *World) Besiege(kinds ...attack.Kind) {
 		for i, n := range group {
 			for j, kind := range kinds {
 				if gainsByNumbers(kind) && w.dice.chance(0.8) || i == j%len(group) {
-					w.order(n, kind, group)
+					w.enemy.order(n, kind, group)
 				}
 			}
 			n.relaunch()
@@ -72,53 +73,25 @@ func gainsByNumbers(kind attack.Kind) bool {
 	return !slices.Contains([]attack.Kind{attack.Forge, attack.OldKeyFork, attack.Storm, attack.PlantTrail, attack.PhantomAck, attack.Litter, attack.Withhold, attack.JunkParcels}, kind)
 }
 
-// sound reports whether a node is running, means to stay, and is not an anchor that the network needs.
-func (w *World) sound(n *Node) bool {
-	return n.Up() && !n.leaving && !n.hostile && !n.useless() && w.dispensable(n)
-}
-
-// bearable reports whether a node may turn faulty or go without notice, as the rosters now stand: its section must
-// keep an honest quorum, and no key that has yet to expire may have over a third of its members faulty.
-func (w *World) bearable(n *Node) bool {
-	for _, e := range w.ledger.keys {
-		if !e.Roster.Has(n.Contact.Key) || w.expired(e.Key) {
-			continue
-		}
-		if 3*(w.count(e.Key, (*Node).tainted)+1) > len(e.Roster) {
-			return false
-		}
-	}
-	for _, head := range w.ledger.heads {
-		for _, e := range append([]*entry{head}, w.awaited(head)...) {
-			if e.Roster.Has(n.Contact.Key) && 3*(w.count(e.Key, (*Node).useless)+1) >= len(e.Roster) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// tainted reports whether a node is faulty, or ever was an attacker.
-func (n *Node) tainted() bool { return n.hostile || n.faulty() }
-
 // ease has attackers give up for as long as a key would otherwise lack an honest quorum, now or once its
 // leavers have gone. A section rightly keeps a leaver without whom it could not sign.
-func (w *World) ease(e *entry) {
-	seats := len(e.Roster) - w.count(e.Key, func(n *Node) bool { return n.leaving && !n.useless() })
-	for _, n := range w.members(e.Key) {
-		if 3*w.count(e.Key, (*Node).useless) < seats {
+func (en *enemy) ease(e *entry) {
+	seats := len(e.Roster) - en.w.ledger.count(e.Key, func(n *Node) bool { return n.leaving && !n.useless() })
+	for _, n := range en.w.ledger.members(e.Key) {
+		if 3*en.w.ledger.count(e.Key, (*Node).useless) < seats {
 			return
 		}
 		// A link that was on its way when the attackers were dismissed may seat one more of them than a section can lose.
 		if n.besieging && (!n.gone || n.dismissed) {
-			w.relent(n)
+			en.relent(n)
 		}
 	}
 }
 
 // relent has an attacker run the honest code from now on, and its group forget its secret.
 // Nothing that it holds is checked, since it may have lied under earlier keys.
-func (w *World) relent(n *Node) {
+func (en *enemy) relent(n *Node) {
+	w := en.w
 	w.note("attacker gives up", "node", n)
 	n.orders, n.besieging, n.relented = nil, false, true
 	n.gone = false
@@ -139,7 +112,7 @@ func (w *World) relent(n *Node) {
 		if n.dismissed {
 			n.Start()
 		}
-		w.disturb([]*Node{n})
+		w.deadlines.disturb([]*Node{n})
 	})
 }
 

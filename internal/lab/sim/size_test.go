@@ -26,7 +26,7 @@ func TestUnreadMailIsKeptOnceAndNotByEachMember(t *testing.T) {
 		}
 		w.Drain()
 	}
-	w.checkHeld()
+	w.holdings.checkHeld()
 	each := (disks() - before) / messages
 	if t.Logf("%d bytes a message", each); w.failed() || each > limit {
 		t.Errorf("that is over %d, or else %v", limit, w.violation)

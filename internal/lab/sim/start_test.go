@@ -43,7 +43,7 @@ func (w *World) rooted(n *Node, section address.Prefix) bool {
 	return near
 }
 
-func (w *World) mustPass(t *testing.T) {
+func mustPass(w *World, t *testing.T) {
 	t.Helper()
 	if result := w.Finish(); !result.Passed() {
 		t.Fatal(result.Violation)
@@ -68,7 +68,7 @@ func TestANewClientWalksNoChain(t *testing.T) {
 			if walked := len(sender.learned.at) + distant.Links; walked > atlas.MaxPushed {
 				t.Errorf("the client took %d links", walked)
 			}
-			w.mustPass(t)
+			mustPass(w, t)
 		})
 	}
 }
@@ -89,7 +89,7 @@ func TestANewcomerIsSeatedBeforeItHasTheAncestry(t *testing.T) {
 	if !w.rooted(n, far) {
 		t.Error("it has not copied the ancestry")
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 // Only a section keeps its own ancestry, so it would be lost if all who have it could leave at once.
@@ -122,7 +122,7 @@ func TestLeaversStayUntilTheAncestryHasBeenCopied(t *testing.T) {
 			t.Errorf("%v lacks the ancestry", n)
 		}
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 // No mail passes and nobody asks for a checkpoint, so the anchor has no other reason to look.
@@ -134,7 +134,7 @@ func TestAnAnchorKeepsEverySectionsKeyLive(t *testing.T) {
 	if age := w.Now().Sub(w.archived(anchor).Head(far.First()).Birth); age > w.Network.Params.Renewal+2*w.Network.Params.Grace {
 		t.Errorf("its key of section %v is %v old", far, age)
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestAClientWhoseClockWasFarAheadStartsAgain(t *testing.T) {
@@ -148,7 +148,7 @@ func TestAClientWhoseClockWasFarAheadStartsAgain(t *testing.T) {
 		w.Await("the receipt", 5*time.Second, func() bool { return s.Pending() == 0 })
 		w.Run(30 * time.Second)
 	}
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 // The jump leaves the client's own key live, and not the older key of the recipient's section.
@@ -168,5 +168,5 @@ func TestAClientWhoseClockWasNearlyALifetimeAheadTakesReceipts(t *testing.T) {
 	}
 	s.Send(1, 100)
 	w.Await("the receipt", 5*time.Second, func() bool { return s.Pending() == 0 })
-	w.mustPass(t)
+	mustPass(w, t)
 }

@@ -13,7 +13,7 @@ import (
 // These scenarios stop a section in ways for which no cure is known that keeps P2. Each demands a receipt all the same.
 
 // receiptInTime sends one message, and says if it has no receipt by the deadline.
-func (w *World) receiptInTime(t *testing.T, s *Stream) error {
+func receiptInTime(w *World, t *testing.T, s *Stream) error {
 	t.Helper()
 	s.Send(1, 100)
 	if w.Run(Deadline); w.failed() && w.violation.Promise != Timely {
@@ -29,7 +29,7 @@ func TestASectionGoesOnThatHasLostTwelveOfTwentyFive(t *testing.T) {
 	t.Parallel()
 	w, s := losses["twelve gone"](t)
 	w.Run(5 * time.Minute)
-	knownbug.Expect(t, "K3", "no receipt has come", w.receiptInTime(t, s))
+	knownbug.Expect(t, "K3", "no receipt has come", receiptInTime(w, t, s))
 }
 
 // Eight of 25 answer every probe and roll call, and sign nothing else. Then one honest member crashes.
@@ -39,12 +39,12 @@ func TestASectionOutlivesAHostileThirdAndOneCrash(t *testing.T) {
 	members := w.ordinary("*")
 	w.Attack(attack.Silent, members[:8]...)
 	w.Run(5 * time.Minute)
-	if err := w.receiptInTime(t, s); err != nil {
+	if err := receiptInTime(w, t, s); err != nil {
 		t.Fatal("before the crash:", err)
 	}
 	members[8].Crash()
 	w.Run(5 * time.Minute)
-	knownbug.Expect(t, "K24", "no receipt has come", w.receiptInTime(t, s))
+	knownbug.Expect(t, "K24", "no receipt has come", receiptInTime(w, t, s))
 }
 
 // Keys live for ten minutes here. The operator's checkpoint must heal what does not heal by itself.
@@ -62,12 +62,12 @@ func TestAnOutageLongerThanAKeysLifeHealsByItself(t *testing.T) {
 				w.Run(length)
 				outage.Heal()
 				w.Run(time.Minute)
-				err := w.receiptInTime(t, s)
+				err := receiptInTime(w, t, s)
 				if length > w.Network.Params.Lifetime {
 					knownbug.Expect(t, "K26", "no receipt has come", err)
 					w.Revive()
 					w.Run(time.Minute)
-					err = w.receiptInTime(t, s)
+					err = receiptInTime(w, t, s)
 				}
 				if err != nil {
 					t.Error(err)
@@ -81,9 +81,9 @@ func TestAnOutageLongerThanAKeysLifeHealsByItself(t *testing.T) {
 func TestANewClientStartsAfterTheNetworkFileHasExpired(t *testing.T) {
 	t.Parallel()
 	w := shortLived(1, 1, 1, "0", "1")
-	w.publish(w.nodes[0], func(terms *chain.Terms) { terms.Expires = chain.Millis(w.Now().Add(5 * time.Minute)) })
-	w.awaitRevision(time.Minute)
-	start := func() error { return w.receiptInTime(t, w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("1")))) }
+	publish(w, w.nodes[0], func(terms *chain.Terms) { terms.Expires = chain.Millis(w.Now().Add(5 * time.Minute)) })
+	awaitRevision(w, time.Minute)
+	start := func() error { return receiptInTime(w, t, w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("1")))) }
 	if err := start(); err != nil {
 		t.Fatal("before it expires:", err)
 	}

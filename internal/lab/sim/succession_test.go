@@ -33,13 +33,13 @@ func (w *World) draft(change func(*chain.Terms)) chain.Revision {
 }
 
 // publish hands the next revision to one node.
-func (w *World) publish(to *Node, change func(*chain.Terms)) {
+func publish(w *World, to *Node, change func(*chain.Terms)) {
 	r := w.draft(change)
 	w.Network = must(w.Network.Revise(&r))
-	(&caller{host: w.clientHosts[0]}).call(to, call.Revise{Revisions: w.Network.Revisions()}, func(call.Event) {})
+	(&caller{host: w.fleet.clientHosts[0]}).call(to, call.Revise{Revisions: w.Network.Revisions()}, func(call.Event) {})
 }
 
-func (w *World) awaitRevision(limit time.Duration) {
+func awaitRevision(w *World, limit time.Duration) {
 	w.Await("the revision to reach every node", limit, func() bool {
 		return !slices.ContainsFunc(w.Nodes(), func(n *Node) bool {
 			status, _ := n.Status()
@@ -49,7 +49,7 @@ func (w *World) awaitRevision(limit time.Duration) {
 }
 
 // appoint gives some nodes anchors' keys, which takes a restart, and returns the change that names them.
-func (w *World) appoint(nodes ...*Node) func(*chain.Terms) {
+func appoint(w *World, nodes ...*Node) func(*chain.Terms) {
 	var anchors []chain.Anchor
 	for _, n := range nodes {
 		n.anchor, n.signer = true, quorum.NewSecret(w.dice.seed())
@@ -60,7 +60,7 @@ func (w *World) appoint(nodes ...*Node) func(*chain.Terms) {
 }
 
 // switchOff ends some anchors, one after another, so that no section loses its quorum.
-func (w *World) switchOff(anchors []chain.Anchor) {
+func switchOff(w *World, anchors []chain.Anchor) {
 	for _, anchor := range anchors {
 		n := w.byKey[anchor.Key]
 		n.anchor = false
@@ -88,40 +88,40 @@ func TestAnchorsAreReplacedUnderLoadAndFaults(t *testing.T) {
 	old := w.Network.Latest().Anchors
 	w.Load(8, 5, 6*time.Minute)
 	fresh := []*Node{w.Join(), w.Join(), w.Join()}
-	replace := w.appoint(fresh...)
+	replace := appoint(w, fresh...)
 	w.Await("the new anchors' places", time.Minute, func() bool { return placed(fresh[0]) && placed(fresh[1]) && placed(fresh[2]) })
 
 	// A whole section is cut off when the revision comes, and one node then goes back to a disk without it.
 	forgetful := w.ordinary("00")[0]
 	forgetful.Backup()
 	cut := w.Partition(w.Members(Prefix("11").First())...)
-	w.publish(w.ordinary("01")[0], replace)
+	publish(w, w.ordinary("01")[0], replace)
 	w.Run(20 * time.Second)
 	cut.Heal()
-	w.awaitRevision(Deadline)
+	awaitRevision(w, Deadline)
 	down := w.Kill(forgetful)
 	forgetful.RollBack()
 	down.Heal()
-	w.awaitRevision(Deadline)
+	awaitRevision(w, Deadline)
 
-	w.switchOff(old)
+	switchOff(w, old)
 	w.welcome()
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestAnchorsThatWereAllLostAreReplaced(t *testing.T) {
 	t.Parallel()
 	w := threeAnchors()
-	w.switchOff(w.Network.Latest().Anchors)
+	switchOff(w, w.Network.Latest().Anchors)
 	w.Run(w.Network.Params.Lifetime) // so that no checkpoint is left
 	late := w.Join()
 	if w.Run(time.Minute); placed(late) {
 		t.Error("a node has joined without the anchors")
 	}
-	w.publish(w.ordinary("00")[0], w.appoint(w.ordinary("01")[0], w.ordinary("10")[0], w.ordinary("11")[0]))
+	publish(w, w.ordinary("00")[0], appoint(w, w.ordinary("01")[0], w.ordinary("10")[0], w.ordinary("11")[0]))
 	w.Await("the waiting node's place", 2*time.Minute, func() bool { return placed(late) })
 	w.welcome()
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 func TestARivalRevisionThatOneNodeIsShownIsReportedByAll(t *testing.T) {
@@ -129,10 +129,10 @@ func TestARivalRevisionThatOneNodeIsShownIsReportedByAll(t *testing.T) {
 	w := threeAnchors()
 	rival := w.draft(func(t *chain.Terms) { t.Admission = []byte("other") })
 	w.rivals = append(w.rivals, must(w.Network.Revise(&rival)))
-	w.publish(w.ordinary("00")[0], func(*chain.Terms) {})
-	w.awaitRevision(Deadline)
+	publish(w, w.ordinary("00")[0], func(*chain.Terms) {})
+	awaitRevision(w, Deadline)
 	shown := w.ordinary("11")[0]
-	(&caller{host: w.clientHosts[0]}).call(shown, call.Revise{Revisions: []chain.Revision{rival}}, func(call.Event) {})
+	(&caller{host: w.fleet.clientHosts[0]}).call(shown, call.Revise{Revisions: []chain.Revision{rival}}, func(call.Event) {})
 	w.Run(Deadline)
 	if status, _ := shown.Status(); len(status.RivalRevisions) != 1 {
 		t.Fatal("the node that was shown the rival does not report it")
@@ -152,9 +152,9 @@ func TestARivalRevisionIsReportedAndFreezesNothing(t *testing.T) {
 	cut, rival := w.Partition(misled...), w.draft(func(t *chain.Terms) { t.Admission = []byte("other") })
 	w.rivals = append(w.rivals, must(w.Network.Revise(&rival)))
 	for _, n := range misled {
-		(&caller{host: w.clientHosts[0]}).call(n, call.Revise{Revisions: []chain.Revision{rival}}, func(call.Event) {})
+		(&caller{host: w.fleet.clientHosts[0]}).call(n, call.Revise{Revisions: []chain.Revision{rival}}, func(call.Event) {})
 	}
-	w.publish(w.ordinary("00")[0], func(*chain.Terms) {})
+	publish(w, w.ordinary("00")[0], func(*chain.Terms) {})
 	w.Run(20 * time.Second)
 	cut.Heal()
 	w.Run(Deadline)
@@ -163,10 +163,10 @@ func TestARivalRevisionIsReportedAndFreezesNothing(t *testing.T) {
 			t.Errorf("%v has not kept the revision that came first, and reported the other", n)
 		}
 	}
-	w.publish(w.ordinary("00")[0], func(*chain.Terms) {})
-	w.awaitRevision(Deadline)
+	publish(w, w.ordinary("00")[0], func(*chain.Terms) {})
+	awaitRevision(w, Deadline)
 	w.welcome()
-	w.mustPass(t)
+	mustPass(w, t)
 }
 
 // A node that was evicted a moment ago has a live key, so nothing else keeps it out.
@@ -184,17 +184,17 @@ func TestNobodyJoinsUnderARevisionThatForbidsIt(t *testing.T) {
 			}
 			w.Run(Deadline)
 			n := w.ordinary("10")[0]
-			w.publish(n, forbid)
-			w.awaitRevision(Deadline)
+			publish(w, n, forbid)
+			awaitRevision(w, Deadline)
 			down := w.Kill(n)
 			w.Run(time.Minute)
 			down.Heal()
 			if w.Run(2 * time.Minute); placed(n) {
 				t.Error("a node has joined")
 			}
-			w.publish(w.ordinary("00")[0], func(t *chain.Terms) { t.LeastWire = wire.Version })
+			publish(w, w.ordinary("00")[0], func(t *chain.Terms) { t.LeastWire = wire.Version })
 			w.Await("its place", 3*time.Minute, func() bool { return placed(n) })
-			w.mustPass(t)
+			mustPass(w, t)
 		})
 	}
 }
@@ -214,10 +214,10 @@ func TestANetworkIsRevivedAfterItsFileHasExpired(t *testing.T) {
 	if w.Run(time.Minute); slices.ContainsFunc(w.Nodes(), placed) {
 		t.Error("the anchors of an expired revision have revived a section")
 	}
-	w.publish(w.nodes[0], func(*chain.Terms) {})
-	w.awaitRevision(time.Minute)
+	publish(w, w.nodes[0], func(*chain.Terms) {})
+	awaitRevision(w, time.Minute)
 	w.Revive()
 	w.Run(5 * time.Second)
 	w.welcome()
-	w.mustPass(t)
+	mustPass(w, t)
 }

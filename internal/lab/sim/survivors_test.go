@@ -120,7 +120,7 @@ var fates = map[string]func(*World, []*Node){
 
 // startAt gives an application a new client, which knows only the network file and one node.
 func (a *App) startAt(entrance *Node) {
-	from := caller{a.w.clientHost(), a.w.newPlace()}
+	from := caller{a.w.fleet.clientHost(), a.w.fabric.newPlace()}
 	a.client = a.w.openApp(appConfig{secret: a.identity.Secret, from: from, entrances: []string{entrance.Contact.API}}).client
 }
 

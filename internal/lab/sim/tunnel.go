@@ -3,14 +3,14 @@ package sim
 import "time"
 
 // tunnelled reports whether packets have a price.
-func (n *Node) tunnelled() bool { return n.w.packetPrice > 0 }
+func (n *Node) tunnelled() bool { return n.w.fleet.packetPrice > 0 }
 
 // payForPackets has the node's host carry some packets, and then runs a function, which may be nil.
 //
 // For each core, one thread carries the packets of many nodes, as on a virtual machine. It has a high priority, but on a busy core
 // frames still queue before they reach a socket, where no node can see how long they have waited.
 func (n *Node) payForPackets(count int64, then func()) {
-	h, price := n.host, time.Duration(count)*n.w.packetPrice
+	h, price := n.host, time.Duration(count)*n.w.fleet.packetPrice
 	j := job{left: price, effects: then}
 	n.used.CPU, n.used.PacketCPU, h.computed = n.used.CPU+price, n.used.PacketCPU+price, h.computed+price
 	if !n.tunnelled() || h.speed == 0 {

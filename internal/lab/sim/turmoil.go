@@ -66,17 +66,18 @@ func (s *saboteur) anyKind() string {
 		Vote Certified Receipt Release Accepted TellMarks`))
 }
 
-func (w *World) ambush(time.Duration) {
+func (mx *mixer) ambush(time.Duration) {
+	w := mx.w
 	s, kind := w.saboteur, w.saboteur.anyKind()
 	s.ambush[kind] = append(s.ambush[kind], func(from, to *Node) {
 		w.log.Info("sim: ambush", "at", kind)
 		if w.dice.chance(0.3) && from.Up() {
-			w.snapshotSoon(pick(w.dice, []*Node{from, to}))
+			mx.snapshotSoon(pick(w.dice, []*Node{from, to}))
 			return
 		}
 		section := w.Nodes()
 		if status, ok := from.Status(); ok {
-			section = w.members(&status.Key)
+			section = w.ledger.members(&status.Key)
 		}
 		others := slices.DeleteFunc(slices.Clone(section), func(n *Node) bool { return n == from })
 		victims := pick(w.dice, [][]*Node{{from}, {from}, {to}, {from, to}, section, others, shuffled(w.dice, section)[:len(section)/2]})
@@ -85,19 +86,20 @@ func (w *World) ambush(time.Duration) {
 		strike := pick(w.dice, []func(...*Node) *Outage{w.Kill, w.Kill, w.PowerOff, w.Pause, w.Partition, mute, deafen})
 		w.after(pick(w.dice, []time.Duration{0, w.dice.between(0, 2*w.setup.Latency)}), func() {
 			if w.saboteur == s {
-				strike(victims...).For(w.spell() / time.Duration(1+w.dice.IntN(4)))
+				strike(victims...).For(mx.spell() / time.Duration(1+w.dice.IntN(4)))
 			}
 		})
 	})
 }
 
 // snapshotSoon puts a node back by a moment.
-func (w *World) snapshotSoon(n *Node) {
+func (mx *mixer) snapshotSoon(n *Node) {
+	w := mx.w
 	if n.Up() {
 		n.Backup()
 		w.after(w.dice.between(0, pick(w.dice, []time.Duration{200 * time.Millisecond, 3 * time.Second})), func() {
 			if w.saboteur != nil {
-				w.loseDisk(n, (*Node).RollBack)
+				mx.loseDisk(n, (*Node).RollBack)
 			}
 		})
 	}
@@ -105,21 +107,22 @@ func (w *World) snapshotSoon(n *Node) {
 
 // restoreMany backs up some members when one of them sends some kind of message, and a little later puts them all back, or wipes them.
 // They count as no part of the hostile third, so there must be none, but they stay a minority of every key that they may have signed under.
-func (w *World) restoreMany(left time.Duration) {
+func (mx *mixer) restoreMany(left time.Duration) {
+	w := mx.w
 	s, kind := w.saboteur, w.saboteur.anyKind()
 	s.ambush[kind] = append(s.ambush[kind], func(from, _ *Node) {
 		status, ok := from.Status()
 		if !ok {
 			return
 		}
-		nodes, since := shuffled(w.dice, w.members(&status.Key)), w.now
+		nodes, since := shuffled(w.dice, w.ledger.members(&status.Key)), w.now
 		wipe := w.dice.chance(0.25)
 		for _, n := range nodes {
 			n.Backup()
 		}
 		w.after(w.dice.between(0, min(left, pick(w.dice, []time.Duration{300 * time.Millisecond, 3 * time.Second, 40 * time.Second}))), func() {
 			for _, n := range nodes {
-				if w.saboteur == s && n.Up() && !n.anchor && w.restorable(n, since) {
+				if w.saboteur == s && n.Up() && !n.anchor && w.assumptions.restorable(n, since) {
 					w.Kill(n).For(w.dice.between(0, 3*time.Second))
 					pick(w.dice, map[bool][]func(){true: {n.Wipe}, false: {n.RollBack}}[wipe])()
 					n.forgot = -1
@@ -129,17 +132,8 @@ func (w *World) restoreMany(left time.Duration) {
 	})
 }
 
-func (w *World) restorable(n *Node, since time.Duration) bool {
-	for _, e := range w.ledger.keys {
-		others := w.count(e.Key, func(other *Node) bool { return other.replaced && other != n })
-		if e.Roster.Has(n.Contact.Key) && 2*(others+1) >= len(e.Roster) {
-			return false
-		}
-	}
-	return true
-}
-
-func (w *World) filter(time.Duration) {
+func (mx *mixer) filter(time.Duration) {
+	w := mx.w
 	s, f := w.saboteur, &filter{kind: w.saboteur.anyKind(), delay: pick(w.dice, []time.Duration{0, 0, 2 * time.Second, 20 * time.Second, 2 * time.Minute})}
 	if f.again = f.delay > 0 && w.dice.chance(0.5); w.dice.chance(0.5) {
 		f.spared = w.anyNode()
@@ -153,9 +147,9 @@ func (w *World) filter(time.Duration) {
 }
 
 // fillDisks has something else use up the room on some nodes' disks for a while.
-func (w *World) fillDisks(time.Duration) {
-	nodes, state := w.victims(), core.Disk{Full: true, Spent: w.dice.chance(0.5)}
-	w.note("no room", "nodes", nodes, "spent", state.Spent)
+func (mx *mixer) fillDisks(time.Duration) {
+	nodes, state := mx.victims(), core.Disk{Full: true, Spent: mx.w.dice.chance(0.5)}
+	mx.w.note("no room", "nodes", nodes, "spent", state.Spent)
 	set := func(state core.Disk) {
 		for _, n := range nodes {
 			if n.room = state; n.Up() {
@@ -164,19 +158,20 @@ func (w *World) fillDisks(time.Duration) {
 		}
 	}
 	set(state)
-	w.outage(nodes, func() { set(core.Disk{}) }).For(w.spell())
+	mx.w.outage(nodes, func() { set(core.Disk{}) }).For(mx.spell())
 }
 
 // reshape makes a section split, or ask to merge.
-func (w *World) reshape(left time.Duration) {
+func (mx *mixer) reshape(left time.Duration) {
+	w := mx.w
 	if len(w.Nodes()) > 4*w.Network.Params.MaxSeats || len(w.ledger.heads) > 1 && w.dice.chance(0.6) {
-		w.shrink(left)
+		mx.shrink(left)
 		return
 	}
 	head := pick(w.dice, w.ledger.heads)
 	for side := range 2 {
 		half, there := head.Prefix.Child(side), 0
-		for _, n := range w.members(head.Key) {
+		for _, n := range w.ledger.members(head.Key) {
 			if status, ok := n.Status(); ok && half.Contains(status.Node.Address) {
 				there++
 			}
@@ -197,18 +192,18 @@ func Upheavals() (names []string) {
 
 func upheavals() []fault {
 	return []fault{
-		{"reshape", 9, 8, (*World).reshape},
-		{"ambush", 3, 30, (*World).ambush},
-		{"filter", 2, 10, (*World).filter},
-		{"snapshot", 2, 10, func(w *World, _ time.Duration) { w.snapshotSoon(w.anyNode()) }},
-		{"old-disk", 2, 8, (*World).rollBack},
-		{"empty-disk", 1.5, 5, func(w *World, _ time.Duration) { w.loseDisk(w.anyNode(), (*Node).Wipe) }},
-		{"move", 1, 6, func(w *World, _ time.Duration) {
-			if n := w.anyNode(); !n.anchor && !n.hostile && w.spare(n) {
+		{"reshape", 9, 8, (*mixer).reshape},
+		{"ambush", 3, 30, (*mixer).ambush},
+		{"filter", 2, 10, (*mixer).filter},
+		{"snapshot", 2, 10, func(mx *mixer, _ time.Duration) { mx.snapshotSoon(mx.w.anyNode()) }},
+		{"old-disk", 2, 8, (*mixer).rollBack},
+		{"empty-disk", 1.5, 5, func(mx *mixer, _ time.Duration) { mx.loseDisk(mx.w.anyNode(), (*Node).Wipe) }},
+		{"move", 1, 6, func(mx *mixer, _ time.Duration) {
+			if n := mx.w.anyNode(); !n.anchor && !n.hostile && mx.w.assumptions.spare(n) {
 				n.Move(fmt.Sprintf("m%d.%d:1", n.index, len(n.former)))
 			}
 		}},
-		{"no-room", 1, 4, (*World).fillDisks},
+		{"no-room", 1, 4, (*mixer).fillDisks},
 	}
 }
 
@@ -266,15 +261,18 @@ func turmoil(seed uint64, draw Draw, allowance int) (Result, int) {
 	restoring := seed%3 == 0
 	if restoring {
 		p.siege, allowance = nil, 0
-		p.mix = append(slices.DeleteFunc(p.mix, func(f fault) bool { return f.name == "crash" }), fault{"restores", 0, 12, (*World).restoreMany})
+		p.mix = append(slices.DeleteFunc(p.mix, func(f fault) bool {
+			return f.name == "crash"
+		}), fault{"restores", 0, 12, (*mixer).restoreMany})
 	}
 	w := New(p.Setup)
-	if w.patient = restoring || tight || p.Uplink > 0 || p.Hosts.Cores > 0; restoring {
+	if w.people.patient = restoring || tight || p.Uplink > 0 || p.Hosts.Cores > 0; restoring {
 		for at := time.Duration(0); at < p.span+restLimit; at += lull {
-			w.at(at, func() { w.stormy = w.now }) // the audit does not know how long such members may rightly wait
+			// The audit does not know how long such members may rightly wait.
+			w.at(at, func() { w.deadlines.stormy = w.now })
 		}
 	}
-	w.allowance, w.placed = allowance, d.chance(0.7)
+	w.assumptions.allowance, w.placed = allowance, d.chance(0.7)
 	w.saboteur = &saboteur{w: w, seen: map[string]bool{}, ambush: map[string][]func(from, to *Node){}}
 	description := fmt.Sprintf("%v, silence %v, disk %d, mailbox %d, cores %v, uplink %d, siege %v",
 		p, p.Params.Silence, p.DiskBytes, p.MailboxBytes, p.Hosts.Cores, p.Uplink, p.siege)
@@ -284,27 +282,27 @@ func turmoil(seed uint64, draw Draw, allowance int) (Result, int) {
 			w.Load(2, pace/2, p.span)
 		}
 		for range 2 + d.IntN(3) {
-			w.newPerson(pick(d, []int{1, 1, 1, 2, 3}))
+			w.people.add(pick(d, []int{1, 1, 1, 2, 3}))
 		}
-		w.live(pace*pick(d, []float64{2, 5, 10}), pick(d, []float64{0.03, 0.1, 0.3}), largest, p.span)
+		w.people.live(pace*pick(d, []float64{2, 5, 10}), pick(d, []float64{0.03, 0.1, 0.3}), largest, p.span)
 		if p.siege != nil {
-			w.planSiege(d, p.siege, p.span)
+			w.enemy.planSiege(d, p.siege, p.span)
 		}
 		for at := time.Duration(0); at < p.span; at += time.Second {
-			w.at(at, func() { w.checkBoxes(w.anyNode()) })
+			w.at(at, func() { w.holdings.checkBoxes(w.anyNode()) })
 		}
 		for _, f := range p.mix {
 			for range 1 + d.IntN(f.most) {
-				w.at(d.between(0, p.span-time.Second), func() { f.do(w, p.span-w.now) })
+				w.at(d.between(0, p.span-time.Second), func() { f.do(&w.mixer, p.span-w.now) })
 			}
 		}
 	}
 	w.Run(p.span)
 	w.saboteur = nil
 	if w.Heal(); !w.failed() {
-		w.settlePeople()
+		w.people.settle()
 	}
-	result := w.finish(w.dismiss, w.Rest, w.handOverEverywhere, w.settlePeople, w.checkTidy)
+	result := w.finish(w.enemy.dismiss, w.Rest, w.handOverEverywhere, w.people.settle, w.holdings.checkTidy)
 	result.Mix = description
-	return result, allowance - w.allowance
+	return result, allowance - w.assumptions.allowance
 }

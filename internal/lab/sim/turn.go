@@ -70,7 +70,7 @@ func (n *Node) queueTurn() {
 		n.countInputs(work)
 		n.stampWaits()
 		inputs := p.inbox
-		if len(n.w.lanes) > 0 && n.host.speed > 0 && work[cost.Byte] >= cmp.Or(n.w.setup.longTurn, longTurn) {
+		if len(n.w.scheduler.lanes) > 0 && n.host.speed > 0 && work[cost.Byte] >= cmp.Or(n.w.setup.longTurn, longTurn) {
 			p.inbox = nil
 			n.readStalled()
 			return n.inPieces(work, func() func() { return n.takeTurn(inputs) })
@@ -165,9 +165,9 @@ func (n *Node) checkTurn(writes []write, sends []core.Send, replies []call.Reply
 	w := n.w
 	w.post.written(n, writes)
 	w.ledger.watch(n)
-	w.checkOnlyNew(n, writes, sends)
+	w.onlyNew.checkTurn(n, writes, sends)
 	for _, reply := range replies {
-		w.checkReply(n, reply.Event)
+		w.answers.checkReply(n, reply.Event)
 	}
 }
 
@@ -246,7 +246,7 @@ const longestUnsynced = 64
 // startSync syncs all turns so far, as a group, if a frame waits for any of them.
 func (n *Node) startSync() {
 	h, p, turns := n.host, n.process, n.disk.turns()
-	overdue := len(n.w.lanes) > 0 && len(n.disk.unsynced) > longestUnsynced
+	overdue := len(n.w.scheduler.lanes) > 0 && len(n.disk.unsynced) > longestUnsynced
 	if p.syncing || len(p.waiting) == 0 && !overdue {
 		return
 	}

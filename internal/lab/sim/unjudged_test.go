@@ -28,7 +28,7 @@ func TestMembersThatCannotJudgeANewcomersTicketDoNotHoldUpALink(t *testing.T) {
 				}
 				n.hostile = false
 			}
-			w.publish(w.anchors()[0], func(t *chain.Terms) { t.Retires = t.Expires })
+			publish(w, w.anchors()[0], func(t *chain.Terms) { t.Retires = t.Expires })
 			w.Load(2, 1, 10*time.Minute)
 			newcomer := w.Join()
 			w.Await("its ticket", quick.DialBack+time.Minute, func() bool { return !newcomer.admission().Expires.IsZero() })
@@ -45,8 +45,8 @@ func TestMembersThatCannotJudgeANewcomersTicketDoNotHoldUpALink(t *testing.T) {
 			leaver.Leave()
 			w.Await("a link that lets a member go", Deadline, func() bool { return !w.lists(at) })
 			deaf = false
-			w.awaitPlace(newcomer, 3*time.Minute)
-			w.mustPass(t)
+			awaitPlace(w, newcomer, 3*time.Minute)
+			mustPass(w, t)
 		})
 	}
 }

@@ -13,7 +13,7 @@ func TestUnreadMailOutlastsItsStream(t *testing.T) {
 	unread, other := a.NewApp(Prefix("0")).Open(a.NewApp(Prefix("1"))), a.pair("0", "1")
 	unread.Send(3, 1000)
 	a.chat(a.day, other)
-	a.checkHeld()
+	a.holdings.checkHeld()
 	a.must(a.holders(mail.Inbox, unread.name) > 0, "no node keeps the mail")
 	a.finish() // which reads all of it
 }

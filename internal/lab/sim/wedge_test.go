@@ -40,7 +40,7 @@ func (w *World) ordinary(prefix string, except ...*Node) []*Node {
 	return slices.DeleteFunc(w.Members(Prefix(prefix).First()), func(n *Node) bool { return n.anchor || slices.Contains(except, n) })
 }
 
-func (w *World) awaitGeneration(generation uint64, limit time.Duration) {
+func awaitGeneration(w *World, generation uint64, limit time.Duration) {
 	w.Await("a handover", limit, func() bool { return w.Section(address.Address{}).Generation >= generation })
 }
 
@@ -85,11 +85,11 @@ func TestMailThatCanNoLongerBeProvedStopsNoHandover(t *testing.T) {
 		return func(t *testing.T) {
 			w, s := sectionsOf25(seed, 5, "*", "*", "*")
 			first := w.Section(address.Address{})
-			leader := w.firstLeader(first, 1)
-			plain := w.ordinary("*", leader, w.firstLeader(first, 0))
+			leader := firstLeader(w, first, 1)
+			plain := w.ordinary("*", leader, firstLeader(w, first, 0))
 			z := newMole(w, plain[0])
 			baits := z.baits(t, 1)
-			w.awaitGeneration(first.Generation+1, 2*time.Hour) // any handover will do
+			awaitGeneration(w, first.Generation+1, 2*time.Hour) // any handover will do
 
 			// The knock is timed so that the third key is born just after the first has retired.
 			puppet, knock := z.puppet()
@@ -100,7 +100,7 @@ func TestMailThatCanNoLongerBeProvedStopsNoHandover(t *testing.T) {
 			if shield {
 				z.shield(baits[0])
 			}
-			w.awaitGeneration(first.Generation+2, time.Minute)
+			awaitGeneration(w, first.Generation+2, time.Minute)
 			w.Run(3 * time.Second)
 			z.node.Crash()
 			puppet.Crash()
@@ -124,13 +124,13 @@ func TestAKeyDatedAheadStopsNoHandover(t *testing.T) {
 		return func(t *testing.T) {
 			w, s := sectionsOf25(1, 5, "*", "*", "*")
 			first := w.Section(address.Address{})
-			z := newMole(w, w.firstLeader(first, 1))
+			z := newMole(w, firstLeader(w, first, 1))
 			baits := z.baits(t, 4)
-			w.awaitGeneration(first.Generation+1, 2*time.Hour) // the hourly renewal
+			awaitGeneration(w, first.Generation+1, 2*time.Hour) // the hourly renewal
 			w.Run(12 * time.Second)
 			z.node.Skew(ahead)
 			w.Join() // any churn will do, and a first leader can also propose a renewal unasked
-			w.awaitGeneration(first.Generation+2, time.Minute)
+			awaitGeneration(w, first.Generation+2, time.Minute)
 			w.Run(2 * time.Second)
 			t.Logf("the new key's birth is %v from now", z.key().Birth.Sub(w.Now()).Round(time.Second))
 			z.plant(baits, z.fellows())
@@ -155,12 +155,12 @@ func TestALastPageWithoutTheRestStopsNoHandover(t *testing.T) {
 		return func(t *testing.T) {
 			w, s := sectionsOf25(seed, 5, "*", "*", "*")
 			first := w.Section(address.Address{})
-			leader := w.firstLeader(first, 0)
+			leader := firstLeader(w, first, 0)
 			plain := w.ordinary("*", leader)
 			z := newMole(w, plain[0])
 			began := z.overstate(z.baits(t, 2), lastPages)
 			plain[1].Leave()
-			w.awaitGeneration(first.Generation+1, time.Minute)
+			awaitGeneration(w, first.Generation+1, time.Minute)
 			w.Run(stay)
 			if !*began {
 				t.Fatal("the mole saw no handover, so the attack would prove nothing")

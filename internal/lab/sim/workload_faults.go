@@ -79,9 +79,9 @@ func (r *runner) strain() {
 	if r.rig.CoresFrom > 0 { // they still have plenty
 		return
 	}
-	for machine, h := range r.w.hosts {
+	for machine, h := range r.w.fleet.hosts {
 		h.setCores(r.rig.Cores)
-		h.speed *= r.Plan.Hardware.Speed(machine, len(r.w.hosts))
+		h.speed *= r.Plan.Hardware.Speed(machine, len(r.w.fleet.hosts))
 		if r.Director.Strain(machine).Starved {
 			h.speed *= starvedShare
 		}
@@ -97,7 +97,7 @@ func (r *runner) strainOf(slot int) workload.Strain {
 func (r *runner) newcomer(booked *workload.Node) *Node {
 	w, endpoint := r.w, r.w.endpoint(booked.Slot)
 	r.slots = append(r.slots, booked.Slot)
-	delete(w.listeners, endpoint)
+	delete(w.fabric.listeners, endpoint)
 	n := w.addNode(booked.Secret, endpoint, w.pool.NewMemory())
 	n.aim, n.drag = booked.Within, r.strainOf(booked.Slot).Sync
 	n.Start()
@@ -152,12 +152,12 @@ func (n *Node) turnHostile(order attack.Order) {
 
 // cut puts the director's partitions in force.
 func (r *runner) cut() {
-	r.w.cuts = nil
+	r.w.fabric.cuts = nil
 	for _, keys := range r.Director.Cuts() {
 		c := &cut{inside: map[*Node]bool{}, mute: true, deaf: true}
 		for _, key := range keys {
 			c.inside[r.w.byKey[key]] = true
 		}
-		r.w.cuts = append(r.w.cuts, c)
+		r.w.fabric.cuts = append(r.w.fabric.cuts, c)
 	}
 }
