@@ -40,6 +40,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Cheap handovers](cheap-handovers.md)
 - [Handovers on full machines](handovers-under-load.md)
 - [Handovers that cost what has changed](cost-of-churn.md)
+- [Splitting membership, and why three detectors and three collectors remain](owners-of-membership.md)
 - [Merging](merging.md)
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)
