@@ -495,6 +495,17 @@ Someone who wrote none of these changes read the differences. Only one old test 
 | The TypeScript tests' `mockFetch` turns protobuf into JSON and back. | Yes: no assertion went. It uses the client's own schema both ways, so it cannot notice a wrong field number. Those were compared with `node.proto` by hand, and agree. |
 | `Storms` demands the exit code 5 of a node that calls its damaged store corrupt. | The old was wrong. Any other exit, and any of a node whose store was not damaged, fails as before. **Only its author has read this change.** |
 
+### One checker in place of three
+
+The old and new rules and planted violations were compared by reading. The port of the encodings to `tools/audit/spec` was not.
+
+| Change | Is it as strict? |
+|---|---|
+| `tools/audit/judge` replaces the judges of the lab's record, the recorder and the outsider (cc745ce3). | Yes. Every old rule has a successor, and so has each violation that was planted in the lab's record or the outsider's. The deadline is still 30 s, and the excuses for restores and power cuts have the same margins. |
+| The outsider no longer plants twelve faults in each run's own record. | Yes for the judge, which has them in a stored record. That a run had mail to look for, and a complete drain, is now a rule. |
+| The lab's drains count under *a complete drain lacks nothing*. | They have no starting time, so nothing is due in them, and **that count means nothing for the lab.** Its lost mail is caught by *what was delivered can be read*, as before. |
+| A storm's node may exit with 5 (bb788692). | Yes. Only one whose store was damaged may exit at all, and it must give 5 if it says to delete `store/`, and otherwise 1. |
+
 ### The first review's proofs
 
 Of the 26 proofs that were run again on bfa52d6, 24 fail there. The storm's only prints its 783 handovers, and that of the tree's cache passed, at the edge of its limit.

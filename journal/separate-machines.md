@@ -45,3 +45,53 @@ This was fixed before the run.
 | A leaver's disk may go; sections split and merge; every node comes back | The last reading, the chain, and each node's status and log. |
 
 Not covered: hostile nodes, wrong clocks, full disks, the gateway, files, several devices, rescues and revisions.
+
+## The rehearsal failed
+
+It ran at 83e436b7, on three cores of one machine, with a namespace for each machine, a fifth of the load, most times halved, and kills for power cuts.
+All 2,582 messages were delivered, but seven nodes broke *every node comes back*, and 26 had waited minutes for a ticket. That was [SM1](bugs/SM1.md), and the product was fixed.
+One thing in the test changed after it: the leavers come from the smallest section, and not from a fixed prefix, since no merge had happened.
+
+## The run passed
+
+It was made once, at 4c600e7e, and judged by the outsider's own checker, as that was before the checkers became one.
+**No rule was broken.** Changes to the product after that commit have not been through it.
+
+| | |
+|---|---|
+| Messages | 23,166 of 23,166 delivered. 4,543 were never sent again once accepted. |
+| Longest wait outside outages | 11.4 s |
+| The last reading | All 15,833 unacknowledged messages, with proofs, though one section had 19 of 30 members left |
+| Drains | 589 were complete, and none lacked anything |
+| Chain | 42 links, with three splits and a merge; 8,502 proofs; no fork |
+| `lanternet send` | 592 exited with 0, and 34 said "saved" or "accepted". All of those were read once, in order. Nine lost power, and six of those arrived. One was refused, and did not arrive. |
+| `lanternet recv` | Nothing came twice, through five power cuts. A second drain was empty. |
+| `lanternet verify` | 299 of 299 receipt files |
+| Nodes | 19 left, and the other 113 were ready at the end, with 45 to 53 MiB each. None panicked or exited by itself. The only error in the logs is that a section had no quorum. |
+
+| Fault | Sections without a quorum | Accepted mail held through it | Its last mail, in seconds after its end |
+|---|---|---|---|
+| One machine without power; paused | 0 | 0 | 1.4; 0.5 |
+| All without power, during the joins | 3 of 3 | 0 | 8.5 |
+| A site without power | 2 of 4 | 32 | 7.8 |
+| A site cut off for 45 s | 2 | 154 | 7.4 |
+| Six from six | 4 | 0 | 5.1 |
+| One way | 2 | 50 | 8.0 |
+| A site cut off, and all without power | 2, then 4 | 29 | 9.1 |
+| Old stores; none | 0 | 0 | 0.5; 1.0 |
+| Slow disks, and all without power | 0, then 4 | 0 | 11.4 |
+| One machine cut off in a merge | 0 | 0 | 5.1 |
+
+The rule lets an outage anywhere excuse all mail, so two were also looked at by section. With a site powerless, or cut off for 45 s, mail between the sections that kept their quorums took at most 4 s.
+
+### What it does not show
+
+- Only four of the 29 messages that were held through a power cut of all machines had senders that never came back. The outsider's `backlog` has hundreds of times as many.
+- The faults' times are the plan's, corrected by the times that its partitions and the machines' own steps reported. They are good to about a second.
+- Nothing measured how many unsynced writes the power cuts really dropped.
+- The machines had CPU to spare, and their traffic went through tunnels. This says nothing of speed or overload.
+
+### Seen, and not explained
+
+- For 10 to 15 s after coming back with old or empty stores, most of those nodes did not answer `Status` within 1.5 s. Eleven were copying at once on two cores, which may be all there is to it. All had caught up after about 30 s, and no mail was late.
+- The one `send` that was refused had state. [EV1](bugs/EV1.md) has it.

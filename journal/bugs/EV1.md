@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** Not found. The last node that it tried was an anchor. Stopping only the four anchors does not show it, in 68 sends.
 
+**A lead.** [On separate machines](../separate-machines.md), and in that run's rehearsal, one `send --timeout 5s` with state exited with 6 while the machines were parted in halves.
+Both times it was on the side that three of the four anchors were not on. Its section had no quorum then, so that may be another case. But about half of its members could be reached, and it said that no node answered.
+
 **Fix.** None has been tried.
 
 **Test.** `make everyday ONLY=reboots` has met it. Its judge allows a refusal, so look in the record.
