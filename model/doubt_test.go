@@ -75,7 +75,7 @@ func (d *doubted) anything(certified int) *stream.Record {
 }
 
 func (d *doubted) mark(r *stream.Record, number int) {
-	if at := d.at[trueChain[:number]]; at.Number > r.Released.Number && d.Ledger.Passes(r, at) {
+	if at := d.at[trueChain[:number]]; at.Number > r.Released.Number && d.Ledger.Records.Passes(r, at) {
 		r.Certified = at
 	}
 }
@@ -91,7 +91,7 @@ func (d *doubted) honest(signed, kept, done int) (records []*stream.Record) {
 		head := trueChain[:d.between(least, len(trueChain))]
 		r := d.record(head, d.between(0, min(done, len(head))))
 		switch hearsay := d.anything(signed); {
-		case d.box == mail.Inbox && d.IntN(2) == 0 && hearsay.Head.Number > r.Head.Number && !d.Ledger.Misses(hearsay, r.Head):
+		case d.box == mail.Inbox && d.IntN(2) == 0 && hearsay.Head.Number > r.Head.Number && !d.Ledger.Records.Misses(hearsay, r.Head):
 			hearsay.Hearsay, hearsay.Firsthand, r = true, r.Head, hearsay
 		case d.box == mail.Inbox:
 		case signer:
@@ -109,7 +109,7 @@ func (d *doubted) honest(signed, kept, done int) (records []*stream.Record) {
 
 // loses reports whether a state lacks mail that is owed, or would let a rival of it be certified.
 func (d *doubted) loses(state *stream.Record, signed, kept, done int) bool {
-	holds := func(number int) bool { return d.Ledger.Passes(state, d.at[trueChain[:number]]) }
+	holds := func(number int) bool { return d.Ledger.Records.Passes(state, d.at[trueChain[:number]]) }
 	if d.box == mail.Inbox {
 		return signed > 0 && !holds(signed) && int(state.Released.Number) <= signed // or the recipient has acknowledged something later
 	}

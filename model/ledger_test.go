@@ -46,7 +46,7 @@ func TestTheLedgerJoinsAndCoversAsTheModelDoes(t *testing.T) {
 		all := everyRecord(h)
 		for _, r := range all {
 			for _, old := range all {
-				if got := ledger.Covers(ledger.record(r), ledger.record(old)); got != h.covers(r, old) {
+				if got := ledger.Records.Covers(ledger.record(r), ledger.record(old)); got != h.covers(r, old) {
 					t.Errorf("%v: whether %v covers %v is %v", box, r, old, got)
 				}
 				for _, third := range all {
@@ -78,7 +78,7 @@ func compareJoins(t *testing.T, h *handover, ledger *realBox, records ...record)
 		actual = append(actual, ledger.record(r))
 	}
 	want := h.join(records...)
-	if got := ledger.Join(actual...); got.Summary != ledger.record(want).Summary {
+	if got := ledger.Records.Join(actual...); got.Summary != ledger.record(want).Summary {
 		t.Errorf("%v: the join of %v is not %v", ledger.box, records, want)
 	}
 	for _, r := range records {

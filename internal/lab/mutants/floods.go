@@ -5,7 +5,7 @@ func floodMutants() []mutant {
 	const space, voter = "internal/protocol/space/space.go", "internal/protocol/round/voter.go"
 	return []mutant{{
 		"floods: a mailbox that is full for all its senders", space,
-		"max(limit-a.ledger.Mailbox(s.Recipient), share-own.unread)", "limit - a.ledger.Mailbox(s.Recipient) + 0*share",
+		"max(limit-a.ledger.Totals.Mailbox(s.Recipient), share-own.unread)", "limit - a.ledger.Totals.Mailbox(s.Recipient) + 0*share",
 		machines("AStrangerFillsOnlyItsOwnShare"), "the friend, into the full mailbox",
 	}, {
 		"floods: a crowded section has room for strangers", space,
@@ -129,7 +129,7 @@ func floodMutants() []mutant {
 		suite{pkg: "./client", tests: "DiscardExcusesNo"}, "FAIL",
 	}, {
 		"floods: the end of a run is stored without its start", "internal/protocol/stream/apply.go",
-		"fresh = append(fresh, at)", "l.restore(slot, at, m)",
+		"fresh = append(fresh, at)", "l.Bodies.restore(slot, at, m)",
 		suite{pkg: "./internal/protocol/core", tests: "NeverComeWhole"}, "on a disk of",
 	}}
 }

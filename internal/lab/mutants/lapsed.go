@@ -30,7 +30,7 @@ func lapsedMutants() []mutant {
 		machines("TestAnExpiredReceiptErasesNoAcceptedMailOfAForked"), "without the accepted message",
 	}, {
 		"lapsed: a rival that replaces an inbox's mail", scales,
-		"return ledger.Misses(record, old.Head)", "return false",
+		"return ledger.Records.Misses(record, old.Head)", "return false",
 		machines("TestAMemberVotesForNoHearsayInPlaceOfItsInbox"), "it votes: true",
 	}, {
 		"lapsed: a member that takes hearsay for its own", disputes,

@@ -18,7 +18,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member takes any rank with a receipt",
-			"internal/protocol/stream/apply.go", " && l.topSigned(u)", "",
+			"internal/protocol/stream/apply.go", " && l.Signatures.TopSigned(u.Stream, u.Top)", "",
 			inPackage("protocol/core", "ForgeASendersRank"), "a member has the rank",
 		},
 		{
@@ -73,7 +73,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a copied outbox loses its highest rank",
-			"internal/protocol/stream/join.go", "r.Doubt, r.Top\n", "r.Doubt, e.Top\n",
+			"internal/protocol/stream/apply.go", "r.Doubt, r.Top\n", "r.Doubt, e.Top\n",
 			inPackage("protocol/core", "HighestRankOutlasts"), "never held the messages says",
 		},
 		{

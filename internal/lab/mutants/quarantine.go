@@ -73,7 +73,7 @@ func quarantineMutants() []mutant {
 		machines("TestNoThirdHasMailGivenUp"), "0 members hold the mail",
 	}, {
 		"orphans: dropping what no source can certify", "internal/protocol/repair/orphans.go",
-		"r.ledger.KeepBodies(record)", "",
+		"r.ledger.Bodies.Keep(record)", "",
 		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}}
 }

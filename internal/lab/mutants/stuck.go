@@ -56,7 +56,7 @@ func acceptanceBugs() []mutant {
 		"err := r.atlas.Attested(a); err != nil", "err := error(nil); err != nil",
 		inPackage("protocol/core", "ThatItLacks"), "a forged one",
 	}, {
-		"kept: voiding what is certified", "internal/protocol/stream/join.go",
+		"kept: voiding what is certified", "internal/protocol/stream/apply.go",
 		"voided, e.Certain())", "voided, e.Released)",
 		inPackage("protocol/stream", "OutlivesARival"), "the box holds",
 	}, {
@@ -81,7 +81,7 @@ func acceptanceBugs() []mutant {
 		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "a forged certificate",
 	}, {
 		"kept: copying a mark that is not on its chain", "internal/protocol/repair/want.go",
-		"if r.ledger.Strays(w.to) {", "if false {",
+		"if r.ledger.Records.Strays(w.to) {", "if false {",
 		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
 		"kept: certifying it again only with what has been added", "internal/protocol/outbox/offer.go",

@@ -178,7 +178,7 @@ func (c *Closing) sweep(t *term) {
 
 // markDue has a box go at the next handover, if it is finished and that handover has room for it.
 func (c *Closing) markDue(box mail.Box, name mail.Stream) {
-	if _, count := c.Ledger.DueBoxes(); count < maxPerKey {
+	if _, count := c.Ledger.Closure.DueBoxes(); count < maxPerKey {
 		c.Ledger.End(box, name, stream.Due)
 	}
 }

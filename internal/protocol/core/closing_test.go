@@ -340,9 +340,9 @@ func TestAMemberActivatesOnlyWithTheRootsBodies(t *testing.T) {
 // whole reports whether a node could serve all of a tree's mail.
 func (w *network) whole(n *node, root quorum.Hash) bool {
 	ledger := stream.Open(w.Network, n.store)
-	return ledger.Trees().Compare(quorum.Hash{}, root, stream.Range(address.Prefix{}), func(d merkle.Difference) bool {
+	return ledger.Versions.Trees().Compare(quorum.Hash{}, root, stream.Range(address.Prefix{}), func(d merkle.Difference) bool {
 		record, _ := stream.ParseRecord(d.Key, d.To)
-		missing, err := ledger.Lacks(record, record.Head, true)
+		missing, err := ledger.Records.Lacks(record, record.Head, true)
 		return err == nil && missing.Number == 0
 	})
 }

@@ -301,7 +301,7 @@ func (n *node) status() call.Status {
 		Node:  chain.Node{Contact: n.env.Self, Address: n.atlas.Home()},
 		Stage: n.membership.Stage(), Lacks: n.membership.Lacks(), Renewal: n.rescue.Renewal(),
 		Key: *own.Key, Ref: own.Ref, Expiry: own.Expiry(n.env.Net), Down: n.membership.Health.Down(own.Roster),
-		Forks: n.atlas.LatestForks(), Bytes: n.ledger.Bytes(), Boxes: n.ledger.Boxes(), Leader: n.leaders.Leader().Key, Lag: n.env.Lag(), Counters: n.env.Counters,
+		Forks: n.atlas.LatestForks(), Bytes: n.ledger.Totals.Bytes(), Boxes: n.ledger.Versions.Boxes(), Leader: n.leaders.Leader().Key, Lag: n.env.Lag(), Counters: n.env.Counters,
 		Revision: *n.env.Net.Latest(), RivalRevisions: n.atlas.RivalRevisions(), Wire: wire.Version, Admission: n.applicant.Progress(),
 	}
 	status.Awaited, status.AwaitedAnchors = n.membership.Awaited(), n.issuer.Awaited()

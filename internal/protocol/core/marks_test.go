@@ -136,7 +136,7 @@ func TestTheMarksOfAStreamCostTheSameAmongManyBoxes(t *testing.T) {
 	store := &scanCounter{Store: n.store}
 	ledger := stream.Open(w.Network, store)
 	store.visited = 0
-	if past := ledger.Past(&s.stream); past.Count != 60 || len(ledger.Pending(&s.stream)) > 0 || store.visited > 0 {
+	if past := ledger.Past(&s.stream); past.Count != 60 || len(ledger.Totals.Pending(&s.stream)) > 0 || store.visited > 0 {
 		t.Errorf("it counts %d streams, and has looked through %d records", past.Count, store.visited)
 	}
 }

@@ -295,17 +295,17 @@ func (u *turmoil) stir() {
 // audit demands that a member that has activated holds all of its key's root, and all that was certified in it.
 func (u *turmoil) audit(n *node, certified []uint64) {
 	status, ledger := u.status(n), stream.Open(u.Network, n.store)
-	whole := ledger.Trees().Compare(quorum.Hash{}, status.Key.Root, stream.Range(status.Key.Prefix), func(d merkle.Difference) bool {
+	whole := ledger.Versions.Trees().Compare(quorum.Hash{}, status.Key.Root, stream.Range(status.Key.Prefix), func(d merkle.Difference) bool {
 		r, ok := stream.ParseRecord(d.Key, d.To)
-		missing, err := ledger.Lacks(r, r.Head, true)
-		return ok && err == nil && missing.Number == 0 && ledger.Covers(ledger.Get(r.Box, r.Stream).Record(), r)
+		missing, err := ledger.Records.Lacks(r, r.Head, true)
+		return ok && err == nil && missing.Number == 0 && ledger.Records.Covers(ledger.Get(r.Box, r.Stream).Record(), r)
 	})
 	if !whole {
 		u.Fatalf("%s lacks some of the root of %v", n.Endpoint, status.Ref)
 	}
 	for i, number := range certified {
 		key := stream.KeyOf(stream.SlotOf(u.boxes[i].box, u.boxes[i].stream))
-		value, _ := ledger.Trees().Get(status.Key.Root, key)
+		value, _ := ledger.Versions.Trees().Get(status.Key.Root, key)
 		if r, _ := stream.ParseRecord(key, value); u.boxes[i].rivals == nil && (r.Head.Number < number || r.Forked) {
 			u.Fatalf("the root of %v has lost message %d of box %d", status.Ref, number, i)
 		}

@@ -24,7 +24,7 @@ func (w *network) yieldOutbox(count, size int) (s *writer) {
 		for i := count - 1; i >= 0; i-- {
 			at = ledger.Stage(record, at, messages[i:i+1])
 		}
-		ask.Roots[0], _ = ledger.Trees().Update(status.Key.Root, []merkle.Record{{Key: stream.KeyOf(record.Slot()), Value: wire.Encode(record)}})
+		ask.Roots[0], _ = ledger.Versions.Trees().Update(status.Key.Root, []merkle.Record{{Key: stream.KeyOf(record.Slot()), Value: wire.Encode(record)}})
 	}
 	link := w.link(captured[0], ask)
 	for _, n := range captured {

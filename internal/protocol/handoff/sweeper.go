@@ -110,7 +110,7 @@ func (s *Sweeper) sweep() bool {
 		due = due.Add(sweepDeferral)
 	}
 	resting := s.cursor == nil && s.env.Now.Before(due)
-	if resting && !s.ledger.Littered() && !pressed {
+	if resting && !s.ledger.Versions.Littered() && !pressed {
 		return true
 	}
 	keep := []quorum.Hash{s.term.Root}

@@ -85,7 +85,7 @@ func (s *sealer) seal() (sealed bool) {
 	t.Phase, s.round = term.Sealed, t.Round()
 	s.standing.Requested, s.standing.Frozen = true, &frozen
 	s.standing.Save()
-	s.ledger.Retain(true)
+	s.ledger.Versions.Retain(true)
 	s.recovery.Counters.Owe(t.Members) // its report and its votes may go to the leader alone
 	t.Precopy.Sealed()
 	s.preparer.stopSnapshots()

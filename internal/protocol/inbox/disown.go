@@ -130,10 +130,10 @@ func (in *Inbox) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) 
 func (in *Inbox) handBack(stream mail.Stream, held mail.Position) {
 	orphan := in.Repair.Orphan(stream)
 	members, _ := in.Trust.Members(stream.Owner(mail.Outbox))
-	if held.Number >= orphan.Head.Number || !in.Ledger.Passes(orphan, held) || len(members) == 0 {
+	if held.Number >= orphan.Head.Number || !in.Ledger.Records.Passes(orphan, held) || len(members) == 0 {
 		return
 	}
 	orphan.Released = held
-	run, _ := in.Ledger.Earliest(orphan, delivery.PieceBytes)
+	run, _ := in.Ledger.Bodies.Earliest(orphan, delivery.PieceBytes)
 	in.Env.Send(members[in.Env.Rand.IntN(len(members))].Contact, &peer.Resend{Messages: run[:min(len(run), peer.MaxResent)]})
 }

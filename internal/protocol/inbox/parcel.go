@@ -197,7 +197,7 @@ func (in *Inbox) record(a *arrival, m *peer.Certified, proof *chain.Proof) {
 	}
 	update := &stream.Update{Box: mail.Inbox, Stream: a.Stream, Messages: messages, Evidence: stream.Evidence{Attestation: certificate}}
 	before := in.Ledger.Get(mail.Inbox, a.Stream).Head.Number
-	in.Ledger.Vet(update)
+	in.Ledger.Signatures.Vet(update)
 	inbox, err := in.Ledger.Apply(update, certificate.Position)
 	switch {
 	case err == nil:

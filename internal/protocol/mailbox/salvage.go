@@ -63,7 +63,7 @@ func (mb *Mailbox) beyondInboxes(orphans []*stream.Record) (rest []*stream.Recor
 		if orphan.Head.Number <= inbox.Released.Number || mb.Ledger.Holds(inbox, orphan.Head) {
 			continue
 		}
-		if inbox.Head.Number > orphan.Released.Number && mb.Ledger.Passes(orphan, inbox.Head) {
+		if inbox.Head.Number > orphan.Released.Number && mb.Ledger.Records.Passes(orphan, inbox.Head) {
 			orphan.Released, orphan.Ack = inbox.Head, nil
 		}
 		rest = append(rest, orphan)
@@ -75,7 +75,7 @@ func (mb *Mailbox) beyondInboxes(orphans []*stream.Record) (rest []*stream.Recor
 func (mb *Mailbox) serveOrphan(r *reader) bool {
 	for ; len(r.orphans) > 0; r.orphans = r.orphans[1:] {
 		orphan := r.orphans[0]
-		run, read := mb.Ledger.Earliest(orphan, max(min((servedBytes-mb.serving)/2, mailBytes), leastMailBytes))
+		run, read := mb.Ledger.Bodies.Earliest(orphan, max(min((servedBytes-mb.serving)/2, mailBytes), leastMailBytes))
 		if mb.Env.Charge(r.host, time.Duration(read>>10)*kilobyteWork); len(run) == 0 {
 			continue
 		}

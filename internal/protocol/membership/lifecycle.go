@@ -140,7 +140,7 @@ func (m *Membership) adopt() {
 	}
 	if m.standing.Adopted != adopted {
 		m.standing.Adopt(adopted)
-		m.ledger.Retain(false)
+		m.ledger.Versions.Retain(false)
 		m.ledger.ConfirmOutboxes()
 	}
 	t.Phase = term.CatchingUp

@@ -112,7 +112,7 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 		return m.Recovery.Condition(), counters.Of(asker)
 	}
 	r.Prove, r.Proved, r.Heir = m.Recovery.Prove, m.Recovery.Proved, m.giver.OwesTo
-	ledger.Retain(s.Frozen != nil)
+	ledger.Versions.Retain(s.Frozen != nil)
 	if s.Placed {
 		a.Move(s.Address, chain.Neighbourhood)
 	} else {

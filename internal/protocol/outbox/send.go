@@ -135,12 +135,12 @@ func (o *Outbox) consecutive(messages []mail.Message) error {
 	if err := o.Serves(mail.AddressOf(s.Sender)); err != nil {
 		return err
 	}
-	if err := o.Ledger.Refuses(o.Ledger.Get(mail.Outbox, s)); err != nil {
+	if err := o.Ledger.Closure.Refuses(o.Ledger.Get(mail.Outbox, s)); err != nil {
 		return err
 	}
 	for i := range len(messages) - 1 {
 		if next := &messages[i+1]; next.Stream != s || next.After != messages[i].Position(o.Env.Net) {
-			_, err := o.Ledger.Check(&messages[i])
+			_, err := o.Ledger.Signatures.Check(&messages[i])
 			return cmp.Or(err, fmt.Errorf("%w: the messages do not follow one another", mail.ErrGap))
 		}
 	}
@@ -190,10 +190,10 @@ func (o *Outbox) authentic(s *send) error {
 // verify checks the signatures of some messages, before any is taken.
 func (o *Outbox) verify(messages []mail.Message) error {
 	if len(messages) > 0 {
-		o.Ledger.Vet(&stream.Update{Stream: messages[0].Stream, Messages: messages})
+		o.Ledger.Signatures.Vet(&stream.Update{Stream: messages[0].Stream, Messages: messages})
 	}
 	for i := range messages {
-		if _, err := o.Ledger.Check(&messages[i]); err != nil {
+		if _, err := o.Ledger.Signatures.Check(&messages[i]); err != nil {
 			return err
 		}
 	}

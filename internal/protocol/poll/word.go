@@ -127,7 +127,7 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 	case q.Box == mail.Inbox:
 		ps.markInboxes(q, &word)
 	case len(q.Streams) == 0:
-	case len(ps.Ledger.Pending(&q.Streams[0])) > spans:
+	case len(ps.Ledger.Totals.Pending(&q.Streams[0])) > spans:
 		return call.Word{}
 	default:
 		ps.markOutbox(q, &word)
@@ -156,7 +156,7 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 
 // history returns the asker's, or nil if that would name over so many recipients.
 func (ps *Polls) history(q *call.Question, limit int) *call.Sent {
-	top, awaited, ok := ps.Ledger.Sent(q.Asker, limit)
+	top, awaited, ok := ps.Ledger.Totals.Sent(q.Asker, limit)
 	if !ok {
 		return nil
 	}
@@ -179,7 +179,7 @@ func (ps *Polls) markOutbox(q *call.Question, answer *call.Word) {
 	}
 	past := ps.Ledger.Past(&asked)
 	answer.Past = call.Past{Top: past.Top, Own: ps.Ledger.Get(mail.Outbox, asked).Released.Number > after}
-	for _, nonce := range ps.Ledger.Pending(&asked) {
+	for _, nonce := range ps.Ledger.Totals.Pending(&asked) {
 		e := ps.Ledger.Get(mail.Outbox, mail.Stream{Sender: asked.Sender, Recipient: asked.Recipient, Nonce: nonce})
 		if nonce != asked.Nonce || !answer.Past.Own && e.Deliverable() > after {
 			answer.Pending = append(answer.Pending, call.Span{Nonce: nonce, Released: e.Released.Number, Head: e.Deliverable()})

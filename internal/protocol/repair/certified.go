@@ -24,7 +24,7 @@ func (r *Repair) lacksCertificate(w *want) bool {
 	if !w.needsCertificate {
 		return false
 	}
-	a := r.ledger.Certificate(w.slot, w.to.Certified)
+	a := r.ledger.Records.Certificate(w.slot, w.to.Certified)
 	return a == nil || a.Key != r.atlas.Table.Closing()
 }
 
@@ -51,7 +51,7 @@ func (r *Repair) keepCertificate(c *Copy, w *want, a *mail.Attestation) error {
 	if r.lapsed(c, a) {
 		return errLapsed
 	}
-	r.ledger.KeepEvidence(w.slot, stream.Evidence{Certificate: a})
+	r.ledger.Records.KeepEvidence(w.slot, stream.Evidence{Certificate: a})
 	return nil
 }
 

@@ -191,10 +191,10 @@ func (r *Repair) Start(c *Copy) *Copy {
 	case AdoptTable:
 		within = table.Range
 	case Adopt:
-		r.ledger.AwaitHorizon(r.atlas.Own().Birth)
+		r.ledger.Closure.AwaitHorizon(r.atlas.Own().Birth)
 	default:
 	}
-	c.bytes = r.ledger.Bytes()
+	c.bytes = r.ledger.Totals.Bytes()
 	c.session, c.patience, c.owed, c.disputes = r.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}
 	c.walk, r.copies = r.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(r.copies, c)
 	c.walk.SkipAbsent = c.Stale

@@ -72,7 +72,7 @@ func (r *Repair) passOver(w *want) {
 
 // evidenceFor returns the far end's attestation of a record's attested mark, or nil.
 func (r *Repair) evidenceFor(record *stream.Record) *mail.Attestation {
-	return r.ledger.Evidence(record.Slot(), record.Attested(), false).Attestation
+	return r.ledger.Records.Evidence(record.Slot(), record.Attested(), false).Attestation
 }
 
 // provisional reports whether an inbox's head rests on a provisional certificate, and on no root.

@@ -22,7 +22,7 @@ func (r *Repair) Remainder(frozen, closing quorum.Hash, scope address.Prefix) *R
 		closed, _ := stream.ParseRecord(d.Key, d.From)
 		own, _ := stream.ParseRecord(d.Key, d.To)
 		trimToOwed(own, closed)
-		if own.Held() > 0 && (orphaned(&own.Summary, &closed.Summary) || !r.ledger.Covers(closed, own)) {
+		if own.Held() > 0 && (orphaned(&own.Summary, &closed.Summary) || !r.ledger.Records.Covers(closed, own)) {
 			rest.keys = append(rest.keys, d.Key)
 		}
 		return len(rest.keys) <= maxSkipped
@@ -43,7 +43,7 @@ func (rest *Remainder) within(scope address.Prefix) []merkle.Key {
 // Owes reports whether the node has mail under a prefix, in a remainder or as orphans.
 func (r *Repair) Owes(rest *Remainder, scope address.Prefix) bool {
 	remains := rest == nil || len(rest.within(scope)) > 0
-	return remains && r.ledger.HasMail(scope) || r.HasOrphans(scope)
+	return remains && r.ledger.Totals.HasMail(scope) || r.HasOrphans(scope)
 }
 
 // Estate returns the tree of that mail.
@@ -51,7 +51,7 @@ func (r *Repair) Estate(rest *Remainder, scope address.Prefix) (quorum.Hash, err
 	if rest == nil {
 		return r.Mail(scope)
 	}
-	all, err := r.ledger.Commit()
+	all, err := r.ledger.Versions.Commit()
 	if err != nil {
 		return all, err
 	}

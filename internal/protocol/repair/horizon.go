@@ -47,7 +47,7 @@ func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 	if err != nil {
 		return state, err
 	}
-	furthest := r.ledger.FurthestHorizon(birth)
+	furthest := r.ledger.Closure.FurthestHorizon(birth)
 	if furthest.Since[mail.Outbox] == 0 || furthest.Pruned <= before.Pruned {
 		return state, nil // no stream is old enough, or the horizon could not show that more have gone
 	}
@@ -83,12 +83,12 @@ func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 // mayBeDue returns, in order, some records of a state that include all its due boxes.
 // Each of those is due in the ledger too, or differs from the ledger's, so the rest of the state is not read.
 func (r *Repair) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Record, error) {
-	own, err := r.ledger.Commit()
+	own, err := r.ledger.Versions.Commit()
 	if err != nil {
 		return nil, err
 	}
 	var keys []merkle.Key
-	due, _ := r.ledger.DueBoxes()
+	due, _ := r.ledger.Closure.DueBoxes()
 	for slot := range due {
 		keys = append(keys, stream.KeyOf(slot))
 	}
@@ -110,7 +110,7 @@ func (r *Repair) inheritHorizon(state, yielded quorum.Hash, birth time.Time) (qu
 	if err != nil {
 		return state, err
 	}
-	return r.withHorizon(state, theirs.Within(r.ledger.FurthestHorizon(birth)))
+	return r.withHorizon(state, theirs.Within(r.ledger.Closure.FurthestHorizon(birth)))
 }
 
 // checkHorizon judges a tree whose horizon differs from that of the tree from which a copy starts.
@@ -161,7 +161,7 @@ func (r *Repair) finishHorizon(c *Copy) (done bool, err error) {
 		c.wants, c.absent = c.absent, nil
 		return false, err
 	}
-	r.ledger.SetHorizon(h)
+	r.ledger.Closure.SetHorizon(h)
 	return true, nil
 }
 

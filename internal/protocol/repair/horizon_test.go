@@ -26,11 +26,11 @@ func BenchmarkPrune(b *testing.B) {
 		}
 		ledger.Set(box.Slot(), &box)
 	}
-	state, err := ledger.Commit()
+	state, err := ledger.Versions.Commit()
 	if err != nil {
 		b.Fatal(err)
 	}
-	r := &Repair{ledger: ledger, trees: ledger.Trees()}
+	r := &Repair{ledger: ledger, trees: ledger.Versions.Trees()}
 	for b.Loop() {
 		root, err := r.Prune(state, address.Prefix{}, network.Founded.Add(1000*time.Hour))
 		if left := r.trees.Count(root); err != nil || left != boxes-due+1 { // with the horizon

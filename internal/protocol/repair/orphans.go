@@ -83,7 +83,7 @@ func (r *Repair) Bequeathed(scope address.Prefix, left []stream.Slot) {
 		}
 		if record := r.recordIn(r.orphans(), slot); !record.Empty() {
 			r.env.Log.Warn("this node keeps mail that its source cannot certify again; unless the source takes it back, only a salvage at this node reads it", "slot", slot)
-			r.ledger.KeepBodies(record)
+			r.ledger.Bodies.Keep(record)
 			kept = append(kept, merkle.Record{Key: stream.KeyOf(slot), Value: wire.Encode(record)})
 		}
 	}
@@ -210,7 +210,7 @@ func (r *Repair) takePart(c *Copy, w *want) {
 // Reclaimed takes a live certificate for an inbox, which the caller has checked. It confirms hearsay. An orphan goes back in its box with it, and the others copy it from there.
 func (r *Repair) Reclaimed(a *mail.Attestation) {
 	slot := stream.SlotOf(mail.Inbox, a.Stream)
-	r.ledger.KeepEvidence(slot, stream.Evidence{Attestation: a})
+	r.ledger.Records.KeepEvidence(slot, stream.Evidence{Attestation: a})
 	record, live := r.recordIn(r.orphans(), slot), r.ledger.Get(mail.Inbox, a.Stream)
 	if live.Hearsay && r.ledger.Holds(live, a.Position) {
 		_, _ = r.ledger.Apply(&stream.Update{Box: mail.Inbox, Stream: a.Stream, Evidence: stream.Evidence{Attestation: a}}, a.Position) // it has no messages to refuse
@@ -225,13 +225,13 @@ func (r *Repair) Reclaimed(a *mail.Attestation) {
 	if a.Position.Number > r.recertified[slot].Number {
 		r.recertified[slot] = a.Position
 	}
-	if r.ledger.Passes(record, a.Position) {
+	if r.ledger.Records.Passes(record, a.Position) {
 		record.Head = a.Position // the source may certify only a part
 	}
 	if record.Head != a.Position || live.Head.Number >= a.Position.Number || !r.based() || !r.atlas.Own().Prefix.Contains(slot) {
 		return
 	}
-	if missing, err := r.ledger.Lacks(record, record.Head, false); err == nil && missing.Number == 0 && !destroys(r.ledger, record, live.Record()) {
-		r.ledger.Set(slot, r.ledger.Join(live.Record(), record))
+	if missing, err := r.ledger.Records.Lacks(record, record.Head, false); err == nil && missing.Number == 0 && !destroys(r.ledger, record, live.Record()) {
+		r.ledger.Set(slot, r.ledger.Records.Join(live.Record(), record))
 	}
 }

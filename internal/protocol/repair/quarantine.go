@@ -27,7 +27,7 @@ const (
 
 // reach returns how far a record has witnessed the chain of an inbox, whose bodies must be on the disk.
 func (r *Repair) reach(inbox, witness *stream.Record) mail.Position {
-	if seen := witness.Witnessed(); seen.Number < inbox.Released.Number || r.ledger.Passes(inbox, seen) {
+	if seen := witness.Witnessed(); seen.Number < inbox.Released.Number || r.ledger.Records.Passes(inbox, seen) {
 		return seen
 	}
 	return mail.Position{}
@@ -131,7 +131,7 @@ func (r *Repair) review(c *Copy, w *want) error {
 		return nil
 	}
 	rooted := r.witnessed(inbox, nil)
-	if claimed.Number < rooted.Number || r.ledger.Misses(inbox, claimed) {
+	if claimed.Number < rooted.Number || r.ledger.Records.Misses(inbox, claimed) {
 		return errUnproved
 	}
 	if claimed.Number > max(rooted.Number, r.reach(inbox, w.from).Number) {

@@ -90,7 +90,7 @@ type Repair struct {
 
 // New returns the part.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, ledger *stream.Ledger, book *allowance.Book, accounts *space.Accounts) *Repair {
-	r := &Repair{env: e, atlas: a, trust: t, ledger: ledger, trees: ledger.Trees(), book: book, space: accounts, denied: map[stream.Slot]mail.Position{}}
+	r := &Repair{env: e, atlas: a, trust: t, ledger: ledger, trees: ledger.Versions.Trees(), book: book, space: accounts, denied: map[stream.Slot]mail.Position{}}
 	r.rest()
 	return r
 }
@@ -140,12 +140,12 @@ func (r *Repair) Flush() bool {
 
 // Commit returns the tree of the node's state under a prefix.
 func (r *Repair) Commit(scope address.Prefix) (quorum.Hash, error) {
-	all, err := r.ledger.Commit()
+	all, err := r.ledger.Versions.Commit()
 	if err == nil {
 		all, err = r.trees.Graft(all, r.atlas.Table.Live().Root, table.Range)
 	}
 	if err == nil {
-		all, err = r.withHorizon(all, r.ledger.Horizon())
+		all, err = r.withHorizon(all, r.ledger.Closure.Horizon())
 	}
 	if err != nil {
 		return all, err
@@ -155,7 +155,7 @@ func (r *Repair) Commit(scope address.Prefix) (quorum.Hash, error) {
 
 // Mail is Commit without the table, and with the orphans.
 func (r *Repair) Mail(scope address.Prefix) (quorum.Hash, error) {
-	all, err := r.ledger.Commit()
+	all, err := r.ledger.Versions.Commit()
 	if err != nil {
 		return all, err
 	}
@@ -200,7 +200,7 @@ func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, erro
 			mine, _ := stream.ParseRecord(d.Key, d.From)
 			theirs, ok := stream.ParseRecord(d.Key, d.To)
 			// An acknowledgement on a rival branch is covered as things stand, but not if another report makes that branch win.
-			if r.ledger.Adds(mine, theirs) || theirs.Ack != nil {
+			if r.ledger.Records.Adds(mine, theirs) || theirs.Ack != nil {
 				versions[d.Key] = append(versions[d.Key], mine, theirs)
 			}
 			return ok
@@ -211,7 +211,7 @@ func (r *Repair) Union(own quorum.Hash, others []quorum.Hash) (quorum.Hash, erro
 	}
 	changes := make([]merkle.Record, 0, len(versions))
 	for _, key := range slices.SortedFunc(maps.Keys(versions), merkle.Key.Compare) {
-		changes = append(changes, merkle.Record{Key: key, Value: wire.Encode(r.ledger.Join(versions[key]...))})
+		changes = append(changes, merkle.Record{Key: key, Value: wire.Encode(r.ledger.Records.Join(versions[key]...))})
 	}
 	keys, err := r.tableIn(own).Join(entries...)
 	if err != nil {
@@ -238,12 +238,12 @@ func (r *Repair) Furnish(root, base quorum.Hash) peer.Tree {
 		from, _ := stream.ParseRecord(change.Key, value)
 		piece := peer.Piece{Slot: to.Slot()}
 		if to.Attested() != from.Attested() {
-			piece.Evidence = r.ledger.Evidence(piece.Slot, to.Attested(), false)
+			piece.Evidence = r.ledger.Records.Evidence(piece.Slot, to.Attested(), false)
 		}
 		if to.Certified != from.Certified {
-			piece.Certificate = r.ledger.Certificate(piece.Slot, to.Certified)
+			piece.Certificate = r.ledger.Records.Certificate(piece.Slot, to.Certified)
 		}
-		piece.Messages = r.ledger.Page(piece.Slot, to.Head, max(from.Head.Number, to.Released.Number), room)
+		piece.Messages = r.ledger.Bodies.Page(piece.Slot, to.Head, max(from.Head.Number, to.Released.Number), room)
 		if room -= weight(&piece); room <= 0 || len(tree.Pieces) == peer.MaxWants {
 			tree.Pieces = nil // some would save no round trip
 			break
@@ -285,9 +285,9 @@ func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
 		}
 		for i := 0; i < len(m.Boxes) && room > 0; i++ {
 			if want := &m.Boxes[i]; !related || r.trust.Kin(from, want.Slot.Prefix(chain.MaxDepth)) {
-				piece := peer.Piece{Slot: want.Slot, Evidence: r.ledger.Evidence(want.Slot, want.Mark, want.Rivals)}
-				piece.Certificate = r.ledger.Certificate(want.Slot, want.Certified)
-				piece.Messages = r.ledger.Page(want.Slot, want.End, want.After, room)
+				piece := peer.Piece{Slot: want.Slot, Evidence: r.ledger.Records.Evidence(want.Slot, want.Mark, want.Rivals)}
+				piece.Certificate = r.ledger.Records.Certificate(want.Slot, want.Certified)
+				piece.Messages = r.ledger.Bodies.Page(want.Slot, want.End, want.After, room)
 				answer.Pieces, room = append(answer.Pieces, piece), room-weight(&piece)
 			}
 		}
@@ -316,8 +316,8 @@ func (r *Repair) Sweep(keep []quorum.Hash, cursor []byte) []byte {
 	for _, c := range r.copies {
 		keep = append(keep, c.From, c.Root)
 	}
-	cursor = r.ledger.Sweep(append(keep, r.offered, r.orphans(), r.atlas.Table.Live().Root), cursor)
-	if r.ledger.SweptEnough(cursor) && !r.DiskFull() {
+	cursor = r.ledger.Versions.Sweep(append(keep, r.offered, r.orphans(), r.atlas.Table.Live().Root), cursor)
+	if r.ledger.Versions.SweptEnough(cursor) && !r.DiskFull() {
 		return nil
 	}
 	return cursor

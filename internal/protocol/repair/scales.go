@@ -35,7 +35,7 @@ type Scales struct {
 // destroys reports whether a record's attested mark does away with mail of another: by releasing it, or by being its rival.
 func destroys(ledger *stream.Ledger, record, old *stream.Record) bool {
 	if old.Box == mail.Inbox {
-		return ledger.Misses(record, old.Head)
+		return ledger.Records.Misses(record, old.Head)
 	}
 	return old.Held() > 0 && old.Released != record.Released && old.Released.Number <= record.Released.Number
 }
@@ -43,11 +43,11 @@ func destroys(ledger *stream.Ledger, record, old *stream.Record) bool {
 // covers is the ledger's Covers, but a closing state may hold again what an outbox has released since the key's root.
 func (s Scales) covers(state, old *stream.Record) bool {
 	if old.Box == mail.Inbox || old.Released.Number <= state.Released.Number {
-		return s.Ledger.Covers(state, old)
+		return s.Ledger.Records.Covers(state, old)
 	}
 	again := *old
 	again.Released = state.Released
-	return state.Released.Number >= s.Root.Released.Number && s.Ledger.Covers(state, &again)
+	return state.Released.Number >= s.Root.Released.Number && s.Ledger.Records.Covers(state, &again)
 }
 
 // Keeps reports whether a state's record covers a report's, with no help from evidence that is in doubt.
@@ -71,14 +71,14 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 	var against func(witness *stream.Record, seen mail.Position) bool
 	if old.Box == mail.Inbox {
 		own := old.Witnessed()
-		if !s.rivals(state, old) || old.Released.Number > state.Released.Number && s.Ledger.Passes(state, old.Released) {
+		if !s.rivals(state, old) || old.Released.Number > state.Released.Number && s.Ledger.Records.Passes(state, old.Released) {
 			return false
 		}
-		if old.Hearsay && own.Number <= state.Head.Number && !s.Ledger.Misses(state, own) {
+		if old.Hearsay && own.Number <= state.Head.Number && !s.Ledger.Records.Misses(state, own) {
 			return true
 		}
 		against = func(witness *stream.Record, seen mail.Position) bool {
-			return seen.Number <= own.Number && s.Ledger.Misses(old, seen) || seen.Number > own.Number && s.Ledger.Misses(witness, own)
+			return seen.Number <= own.Number && s.Ledger.Records.Misses(old, seen) || seen.Number > own.Number && s.Ledger.Records.Misses(witness, own)
 		}
 	} else {
 		if s.takesBack(state, old) {
@@ -88,11 +88,11 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 			return rumour(old) && state.Doubt.Covers(old.Doubt)
 		}
 		last := old.Head.Number
-		if s.Ledger.Passes(old, state.Released) {
+		if s.Ledger.Records.Passes(old, state.Released) {
 			last = state.Released.Number
 		}
 		against = func(_ *stream.Record, seen mail.Position) bool {
-			return seen.Number >= last || s.Ledger.Misses(old, seen)
+			return seen.Number >= last || s.Ledger.Records.Misses(old, seen)
 		}
 	}
 	count := 0
@@ -150,11 +150,11 @@ func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp i
 			satisfied++
 		case old.Box == mail.Inbox && !s.rivals(state, old):
 			givenUp = 0
-		case old.Box == mail.Outbox && (old.Certified.Number > 0 || s.Ledger.Passes(state, old.Released)):
+		case old.Box == mail.Outbox && (old.Certified.Number > 0 || s.Ledger.Records.Passes(state, old.Released)):
 			givenUp = 0
 		}
 	}
-	return satisfied, satisfied+givenUp >= s.needed() && s.Ledger.Covers(state, s.Root)
+	return satisfied, satisfied+givenUp >= s.needed() && s.Ledger.Records.Covers(state, s.Root)
 }
 
 // Choose returns the record that satisfies the most of the reports' records, whose bodies must all be on the disk. It returns nil if that is too few.
@@ -182,13 +182,13 @@ func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 				if again, ok := s.holdingAgain(record, chosen.Released); ok {
 					fitting = append(fitting, again)
 				}
-			} else if s.Ledger.Passes(chosen, record.Released) {
+			} else if s.Ledger.Records.Passes(chosen, record.Released) {
 				acknowledged := *record
 				acknowledged.Head = chosen.Head
 				fitting = append(fitting, &acknowledged)
 			}
 		}
-		choice := s.Ledger.Join(fitting...)
+		choice := s.Ledger.Records.Join(fitting...)
 		for _, record := range reported {
 			choice.Doubt, choice.Top = choice.Doubt.Join(record.Doubt), choice.Top.Join(record.Top)
 		}
@@ -207,6 +207,6 @@ func (s Scales) holdingAgain(record *stream.Record, to mail.Position) (*stream.R
 	if again.Released = to; overfull(&again, s.Root, closingRuns) {
 		return nil, false
 	}
-	missing, err := s.Ledger.Lacks(&again, again.Head, true)
+	missing, err := s.Ledger.Records.Lacks(&again, again.Head, true)
 	return &again, err == nil && missing.Number == 0
 }

@@ -241,7 +241,7 @@ func (r *Repair) rest() {
 		switch {
 		case r.env.Loaded():
 			r.rest() // most differences are only on their way, and mail comes first
-		case r.atlas.Seated() && r.ledger.CommitCanWait() && r.deferred < maxDeferred:
+		case r.atlas.Seated() && r.ledger.Versions.CommitCanWait() && r.deferred < maxDeferred:
 			r.deferred++ // mail is reaching the member, so it is unlikely to lack any
 			r.rest()
 		default:

@@ -19,7 +19,7 @@ func (r *Repair) vet(wants map[stream.Slot]*want, pieces []peer.Piece) (count in
 			messages += len(run)
 		}
 	}
-	r.ledger.Vet(updates...)
+	r.ledger.Signatures.Vet(updates...)
 	return count
 }
 
@@ -44,6 +44,6 @@ func (r *Repair) vetWants(c *Copy, wants []*want) (count int) {
 		}
 		updates, signatures = append(updates, update), signatures+len(update.Messages)
 	}
-	r.ledger.Vet(updates...)
+	r.ledger.Signatures.Vet(updates...)
 	return count
 }

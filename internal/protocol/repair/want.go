@@ -148,19 +148,19 @@ func (r *Repair) try(c *Copy, w *want) error {
 	}
 	live := r.live(w)
 	switch {
-	case !c.trusted() && r.ledger.Refuses(live) != nil:
+	case !c.trusted() && r.ledger.Closure.Refuses(live) != nil:
 		return c.tryClosed()
 	case (c.joins() || c.Purpose == Report) && r.overfull(w.to, 0), (c.Purpose == Proposal || c.Purpose == Cover) && r.overfull(w.to, closingRuns):
 		return errOverfull
 	case c.Stale && r.lacksMail(w) && w.to.Head.Number <= live.Head.Number:
 		return errLapsed // the inbox has it or a rival as hearsay, and only the source can say which to keep
-	case c.joins() && r.ledger.Covers(live.Record(), w.to):
+	case c.joins() && r.ledger.Records.Covers(live.Record(), w.to):
 		return nil
 	case !c.trusted() && !r.topSigned(w, live):
 		return errUnproved
 	case c.Purpose == Cover && r.votersScales(w.slot).Keeps(w.from, w.to):
 		return nil
-	case c.Purpose == Report && !c.Thorough && !r.ledger.Adds(w.from, w.to):
+	case c.Purpose == Report && !c.Thorough && !r.ledger.Records.Adds(w.from, w.to):
 		return r.checkAck(w, live) // which is all that a union may take from it
 	case c.Purpose == Cover && (w.from.Empty() || w.to.Box == mail.Inbox && !c.Thorough):
 		return errUncovered
@@ -239,7 +239,7 @@ func (r *Repair) hasEvidence(w *want) bool {
 	if !w.needsMark && !w.needsRivals {
 		return true
 	}
-	kept := r.ledger.Evidence(w.slot, w.to.Attested(), w.to.Forked)
+	kept := r.ledger.Records.Evidence(w.slot, w.to.Attested(), w.to.Forked)
 	return (kept.Attestation != nil || !w.needsMark) && (len(kept.Rivals) > 0 || !w.needsRivals)
 }
 
@@ -263,7 +263,7 @@ func (r *Repair) checkAck(w *want, live *stream.Entry) error {
 
 // topSigned reports whether a record's top rank is its sender's. One that the root has counts, as an acknowledgement does.
 func (r *Repair) topSigned(w *want, live *stream.Entry) bool {
-	w.ranked = w.ranked || w.to.Top == live.Top || r.ledger.TopSigned(w.to.Stream, w.to.Top)
+	w.ranked = w.ranked || w.to.Top == live.Top || r.ledger.Signatures.TopSigned(w.to.Stream, w.to.Top)
 	if w.ranked {
 		return true
 	}
@@ -280,17 +280,17 @@ func (r *Repair) atHand(c *Copy, w *want) bool {
 		return false
 	}
 	w.sought = true
-	a := cmp.Or(w.given.Attestation, r.ledger.Evidence(w.slot, w.to.Attested(), false).Attestation)
+	a := cmp.Or(w.given.Attestation, r.ledger.Records.Evidence(w.slot, w.to.Attested(), false).Attestation)
 	if a == nil || r.admit(c, w, a) != nil {
 		return false
 	}
-	r.ledger.KeepEvidence(w.slot, stream.Evidence{Attestation: a})
+	r.ledger.Records.KeepEvidence(w.slot, stream.Evidence{Attestation: a})
 	return true
 }
 
 // lacksRivals reports whether a fork has yet to be proved, by this copy or an earlier one.
 func (r *Repair) lacksRivals(w *want) bool {
-	return w.needsRivals && len(r.ledger.Evidence(w.slot, mail.Position{}, true).Rivals) == 0
+	return w.needsRivals && len(r.ledger.Records.Evidence(w.slot, mail.Position{}, true).Rivals) == 0
 }
 
 // judge checks and keeps the evidence that the source has shown.
@@ -302,7 +302,7 @@ func (r *Repair) judge(c *Copy, w *want) error {
 		if !stream.Rivals(r.env.Net, w.to.Stream, w.shown.Rivals) {
 			return errUnproved
 		}
-		r.ledger.KeepEvidence(w.slot, stream.Evidence{Rivals: w.shown.Rivals})
+		r.ledger.Records.KeepEvidence(w.slot, stream.Evidence{Rivals: w.shown.Rivals})
 	}
 	if !w.needsMark {
 		return nil
@@ -312,7 +312,7 @@ func (r *Repair) judge(c *Copy, w *want) error {
 		w.shown = &peer.Piece{Evidence: evidence} // it may wait long for a key, and its messages would keep their whole frame in memory
 		return err
 	}
-	r.ledger.KeepEvidence(w.slot, evidence)
+	r.ledger.Records.KeepEvidence(w.slot, evidence)
 	return nil
 }
 
@@ -353,7 +353,7 @@ func (r *Repair) gather(c *Copy, w *want) error {
 	}
 	if run := w.given.Messages; len(run) > 0 {
 		w.given.Messages = nil
-		missing, _ := r.ledger.Lacks(w.to, w.to.Head, !c.joins())
+		missing, _ := r.ledger.Records.Lacks(w.to, w.to.Head, !c.joins())
 		if held := w.to.Head.Number - missing.Number; missing.Number > 0 && held < uint64(len(run)) {
 			r.ledger.Stage(w.to, missing, run[held:])
 			c.weight += allowance.Weigh(run[held:])
@@ -361,7 +361,7 @@ func (r *Repair) gather(c *Copy, w *want) error {
 	}
 	// A sweep or a release may have taken some of those that came first, so the last look is from the head.
 	for _, from := range slices.Compact([]mail.Position{w.next, w.to.Head}) {
-		missing, err := r.ledger.Lacks(w.to, from, !c.joins())
+		missing, err := r.ledger.Records.Lacks(w.to, from, !c.joins())
 		if err != nil {
 			return err
 		}
@@ -370,7 +370,7 @@ func (r *Repair) gather(c *Copy, w *want) error {
 			return errLacking
 		}
 	}
-	if r.ledger.Strays(w.to) {
+	if r.ledger.Records.Strays(w.to) {
 		return errUnproved
 	}
 	return nil
@@ -392,7 +392,7 @@ func (r *Repair) use(c *Copy, w *want, live *stream.Entry) error {
 	case c.Purpose == Mend && r.book.Throttle.Imposed() && !r.book.Throttle.Admits(r.env.Now, c.source().Key, r.weighRecord(w.to, live.Record())):
 		return errUnwelcome
 	case c.joins(), c.Purpose == Adopt && r.survives(live, w.to):
-		joined := r.ledger.Join(r.joinable(c, live), w.to)
+		joined := r.ledger.Records.Join(r.joinable(c, live), w.to)
 		if err := r.noteHearsay(c, live, joined); err != nil {
 			return err
 		}

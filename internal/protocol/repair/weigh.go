@@ -43,7 +43,7 @@ func (r *Repair) weighRecord(to, from *stream.Record) int64 {
 	} else if to.Head.Number <= after {
 		return allowance.Unit
 	}
-	page := r.ledger.Page(to.Slot(), to.Head, after, allowance.Window)
+	page := r.ledger.Bodies.Page(to.Slot(), to.Head, after, allowance.Window)
 	each := allowance.Weigh(page) / int64(max(len(page), 1))
 	return allowance.Record + each*int64(min(to.Head.Number-after, 1<<32))
 }

@@ -79,5 +79,7 @@ func (r *Rounds) noteEvidence(v *vetting, u *stream.Update, hint quorum.Hint) {
 }
 
 func (r *Rounds) vet(v *vetting) {
-	r.atlas.Vet(v.attestations, func(certificates []quorum.Signed) bool { return r.ledger.VetWith(certificates, v.updates...) })
+	r.atlas.Vet(v.attestations, func(certificates []quorum.Signed) bool {
+		return r.ledger.Signatures.VetWith(certificates, v.updates...)
+	})
 }

@@ -111,7 +111,7 @@ func (r *Rounds) substantiate(coordinator quorum.PublicKey, m *peer.Propose, obj
 			}
 			continue
 		}
-		if o.Rivals = r.ledger.Evidence(e.Slot(), mail.Position{}, e.Forked).Rivals; len(o.Rivals) == 0 {
+		if o.Rivals = r.ledger.Records.Evidence(e.Slot(), mail.Position{}, e.Forked).Rivals; len(o.Rivals) == 0 {
 			number := min(e.Head.Number, item.Position.Number)
 			held := r.ledger.First(e, number-1, number, 1)
 			for j := range held {

@@ -187,7 +187,7 @@ func (a *Accounts) Room(s *mail.Stream) int64 {
 	}
 	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])
 	share := limit / min(max(writers, 1), leastShare)
-	room := max(limit-a.ledger.Mailbox(s.Recipient), share-own.unread)
+	room := max(limit-a.ledger.Totals.Mailbox(s.Recipient), share-own.unread)
 	if own.unread == 0 {
 		room = max(room, largest)
 	}
@@ -199,7 +199,7 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 	owner := nameOf(a, pairOf(s))
 	own, known := a.pairs[owner]
 	// A recipient whose mailbox is being flooded must still be able to make rules.
-	known = known || a.rules.allows[owner] > 0 || s.IsRule() && a.ledger.Mailbox(s.Recipient) > 0
+	known = known || a.rules.allows[owner] > 0 || s.IsRule() && a.ledger.Totals.Mailbox(s.Recipient) > 0
 	switch {
 	case !a.Crowded():
 		return closedAt*a.part() - a.inboxes

@@ -11,11 +11,11 @@ import (
 // that, and otherwise the zero position. Senders' and recipients' signatures are
 // checked here. The error is one of mail's.
 func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
-	slot, before := l.name(u.Box, u.Stream).slot, l.Get(u.Box, u.Stream)
-	if err := l.Refuses(before); err != nil {
+	slot, before := l.entries.name(u.Box, u.Stream).slot, l.entries.get(u.Box, u.Stream)
+	if err := l.Closure.Refuses(before); err != nil {
 		return before, err
 	}
-	e := l.edit(before)
+	e := l.Versions.edit(before)
 	var err error
 	if u.Box == mail.Outbox {
 		err = l.applyOutbox(slot, e, u, attested)
@@ -36,31 +36,33 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 	return e, err
 }
 
-// Certify keeps an outbox's own certificate, which the caller has checked, if the outbox Wants it. It returns the box as it then is.
+// Certify keeps an outbox's own certificate, which the caller has checked, if the outbox Wants it. It returns the box
+// as it then is.
 func (l *Ledger) Certify(a *mail.Attestation) *Entry {
-	before := l.Get(mail.Outbox, a.Stream)
+	before := l.entries.get(mail.Outbox, a.Stream)
 	if !l.Wants(before, a) {
 		return before
 	}
-	e := l.edit(before)
+	e := l.Versions.edit(before)
 	e.Certified, e.Certificate = a.Position, a
 	l.save(e.Slot(), before, e)
 	return e
 }
 
-// Wants reports whether a certificate is for messages that an outbox holds, and either goes further than the one that it has or is under another key.
+// Wants reports whether a certificate is for messages that an outbox holds, and either goes further than the one that
+// it has or is under another key.
 func (l *Ledger) Wants(e *Entry, a *mail.Attestation) bool {
 	if e.Box != mail.Outbox || a.Box != mail.Outbox || a.Stream != e.Stream || a.Provisional {
 		return false
 	}
 	renews := a.Position == e.Certified && a.Position.Number > 0 && (e.Certificate == nil || e.Certificate.Key != a.Key)
-	return renews || a.Position.Number > e.Certain().Number && l.Holds(e, a.Position)
+	return renews || a.Position.Number > e.Certain().Number && l.Bodies.holds(e, a.Position)
 }
 
 func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Position) error {
 	if receipted.Number > e.Released.Number {
 		l.release(slot, e, receipted)
-		if !e.Top.Covers(u.Top) && l.topSigned(u) {
+		if !e.Top.Covers(u.Top) && l.Signatures.TopSigned(u.Stream, u.Top) {
 			e.Top = u.Top
 		}
 	}
@@ -73,12 +75,12 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 			return mail.ErrSignature
 		}
 		if m.Number() <= e.Head.Number {
-			if held, ok := l.Position(e, m.Number()); ok && held != m.Position(l.net) {
+			if held, ok := l.Bodies.position(e, m.Number()); ok && held != m.Position(l.net) {
 				return mail.ErrConflict
 			}
 			continue
 		}
-		position, err := l.Check(m)
+		position, err := l.Signatures.Check(m)
 		switch {
 		case err != nil:
 			return err
@@ -89,7 +91,7 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 		case e.Held() >= MaxRun:
 			return mail.ErrWindowFull // nobody could read its record, and a report with one such record counts for nothing
 		}
-		l.putBody(slot, position, m)
+		l.Bodies.put(slot, position, m)
 		e.Head, e.Bytes = position, e.Bytes+int64(Size(m))
 		e.Top = e.Top.Join(mail.SignedRank{Rank: m.Rank, Hash: position.Hash, Signature: m.Signature})
 	}
@@ -100,7 +102,7 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 // to be genuine before it is written.
 func (l *Ledger) applyInbox(slot Slot, e *Entry, u *Update, certified mail.Position) error {
 	ack := u.Ack
-	if ack != nil && (ack.Stream != e.Stream || ack.Position.Number <= e.Released.Number || l.checkAck(ack) != nil) {
+	if ack != nil && (ack.Stream != e.Stream || ack.Position.Number <= e.Released.Number || l.Signatures.checkAck(ack) != nil) {
 		ack = nil
 	}
 	if certified.Number > e.Head.Number {
@@ -120,7 +122,7 @@ func (l *Ledger) applyInbox(slot Slot, e *Entry, u *Update, certified mail.Posit
 		}
 		e.Head, e.Bytes = certified, e.Bytes+size
 	}
-	if ack != nil && l.Holds(e, ack.Position) {
+	if ack != nil && l.Bodies.holds(e, ack.Position) {
 		l.release(slot, e, ack.Position)
 		e.Ack = ack
 	}
@@ -128,18 +130,19 @@ func (l *Ledger) applyInbox(slot Slot, e *Entry, u *Update, certified mail.Posit
 }
 
 // descend follows the hash chain down from a position to floor, through the messages of run and those that are staged.
-// It stores the former only if it gets there. Otherwise they would be in no box, and so be charged to nobody and never deleted.
+// It stores the former only if it gets there. Otherwise they would be in no box, and so be charged to nobody and never
+// deleted.
 func (l *Ledger) descend(slot Slot, run []mail.Message, at, floor mail.Position) (size int64, err error) {
 	fresh := make([]mail.Position, 0, 8)
 	for at.Number > floor.Number {
 		var m *mail.Message
 		if len(run) > 0 && at.Number-run[0].Number() < uint64(len(run)) {
 			m = &run[at.Number-run[0].Number()]
-			if position, err := l.Check(m); err != nil || position != at {
+			if position, err := l.Signatures.Check(m); err != nil || position != at {
 				return 0, mail.ErrGap
 			}
 			fresh = append(fresh, at)
-		} else if stored, hash, ok := l.body(slot, at.Number); ok && hash == at.Hash {
+		} else if stored, hash, ok := l.Bodies.get(slot, at.Number); ok && hash == at.Hash {
 			m = &stored
 		} else {
 			return 0, mail.ErrGap
@@ -150,10 +153,10 @@ func (l *Ledger) descend(slot Slot, run []mail.Message, at, floor mail.Position)
 		return 0, mail.ErrConflict
 	}
 	for _, at := range fresh {
-		if l.retaining {
-			l.evict(slot, at.Number) // it may be of another branch
+		if l.Versions.retaining {
+			l.Bodies.evict(slot, at.Number) // it may be of another branch
 		}
-		l.restore(slot, at, &run[at.Number-run[0].Number()])
+		l.Bodies.restore(slot, at, &run[at.Number-run[0].Number()])
 	}
 	return size, nil
 }
@@ -162,7 +165,7 @@ func (l *Ledger) descend(slot Slot, run []mail.Message, at, floor mail.Position)
 // chain held, the chain is behind or is a cheating sender's dead branch, and
 // all of it goes.
 func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
-	onChain, last := l.Holds(e, to), to.Number
+	onChain, last := l.Bodies.holds(e, to), to.Number
 	_, givenUp := to.Lost()
 	hashesStay := e.Box == mail.Outbox && (onChain || givenUp && !e.Forked) // mail that comes back is certified by those
 	e.trimmed = min(e.trimmed, e.Released.Number)                           // a handover may have put the release back
@@ -171,15 +174,15 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 	}
 	for before := e.Released.Number; before < last; before++ {
 		number := before + 1
-		m, hash, _ := l.body(slot, number)
+		m, hash, _ := l.Bodies.get(slot, number)
 		e.Bytes -= int64(Size(&m))
 		switch at := (mail.Position{Number: number, Hash: hash}); {
-		case !l.pins(e, number):
+		case !l.Versions.pins(e, number):
 		case e.Box == mail.Inbox && onChain:
-			l.loosen(slot, at) // to move it would take room, and a reader must be able to empty a disk that is full
+			l.Bodies.loosen(slot, at) // to move it would take room, and a reader must be able to empty a disk that is full
 			continue
 		default:
-			l.keep(slot, at, &m)
+			l.Bodies.keep(slot, at, &m)
 		}
 		if !hashesStay {
 			l.store.Delete(bodyKey(slot, number))
@@ -194,4 +197,67 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 		e.Certified, e.Certificate = mail.Position{}, nil
 	}
 	e.prune()
+}
+
+// Stage stores bodies of a record, and changes no box. They go down from a position, latest first.
+// An inbox's head must be known to be genuine. It returns the position below the last that was good.
+func (l *Ledger) Stage(r *Record, at mail.Position, run []mail.Message) mail.Position {
+	slot := r.Slot()
+	e := l.entries.load(slot, r.Box, r.Stream)
+	l.Signatures.Vet(&Update{Box: r.Box, Stream: r.Stream, Messages: run})
+	for i := range run {
+		m := &run[i]
+		if !r.holdsNumber(at.Number) || m.Stream != r.Stream {
+			break
+		}
+		if position, err := l.Signatures.Check(m); err != nil || position != at {
+			break
+		}
+		// An inbox may be very long, so its bodies go straight to where they will be needed, if that is free.
+		ahead := r.Box == mail.Inbox && at.Number > e.Head.Number
+		switch _, hash, taken := l.Bodies.get(slot, at.Number); {
+		case taken && hash == at.Hash: // another copy has brought it
+		case ahead && !taken && !l.Versions.retaining:
+			l.Bodies.restore(slot, at, m)
+			l.Bodies.loosen(slot, at)
+		default:
+			l.Bodies.keep(slot, at, m)
+			l.Bodies.setAside = l.Bodies.setAside || ahead
+		}
+		at = m.After
+	}
+	return at
+}
+
+// Set makes the box in a slot exactly what a record says, which may be empty, and pins its
+// bodies. They must be on the disk. It takes whatever evidence has been kept for the record.
+func (l *Ledger) Set(slot Slot, r *Record) {
+	before := l.entries.load(slot, r.Box, r.Stream)
+	e := l.Versions.edit(before)
+	e.pinned = max(e.pinned, e.Head.Number, r.Head.Number)
+	e.Evidence = l.Records.Evidence(slot, r.Attested(), r.Forked)
+	certificate := l.Records.Certificate(slot, r.Certified)
+	shared, met := l.Bodies.meet(slot, e, r.Head)
+	if met && r.Released.Number >= e.Released.Number {
+		l.Bodies.truncate(slot, e, shared)
+	} else {
+		l.Bodies.truncate(slot, e, e.Released)
+		e.Head, e.Released = r.Released, r.Released
+	}
+	l.Bodies.extend(slot, e, r.Head)
+	l.release(slot, e, r.Released)
+	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
+	e.Hearsay, e.Firsthand, e.Doubt, e.Top = r.Hearsay, r.Firsthand, r.Doubt, r.Top
+	e.Ends = r.Ends
+	if !e.Empty() || !before.Empty() {
+		l.save(slot, before, e)
+	}
+}
+
+// Void empties a forked outbox of all that is not known to be certified. The evidence of the fork stays.
+func (l *Ledger) Void(e *Entry) *Entry {
+	voided := l.Versions.edit(e)
+	l.Bodies.truncate(e.Slot(), voided, e.Certain())
+	l.save(e.Slot(), e, voided)
+	return voided
 }

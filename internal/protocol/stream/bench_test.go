@@ -28,6 +28,6 @@ func BenchmarkCommitABusyLedger(b *testing.B) {
 	write(10_000)
 	for b.Loop() {
 		write(2)
-		l.Commit()
+		l.Versions.Commit()
 	}
 }

@@ -42,8 +42,8 @@ func (l *Ledger) Acknowledge(ack *mail.Ack) bool {
 
 // keepPart stores one device's acknowledgement, and returns the parts of that device's list, in order.
 func (l *Ledger) keepPart(ack *mail.Ack) []mail.Ack {
-	before := l.Get(mail.Inbox, ack.Stream)
-	e := l.edit(before)
+	before := l.entries.get(mail.Inbox, ack.Stream)
+	e := l.Versions.edit(before)
 	others := slices.DeleteFunc(slices.Clone(e.Parts), func(part mail.Ack) bool { return part.Device == ack.Device })
 	e.Parts = append(others[max(len(others)+1-maxParts, 0):], *ack)
 	l.save(e.Slot(), before, e)

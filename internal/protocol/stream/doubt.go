@@ -35,8 +35,8 @@ func (s *Summary) Guarantees(number uint64) bool {
 
 // Suspect puts a stream's outbox in doubt.
 func (l *Ledger) Suspect(name mail.Stream) {
-	if before := l.Get(mail.Outbox, name); before.Doubt == Sure && l.Refuses(before) == nil {
-		e := l.edit(before)
+	if before := l.entries.get(mail.Outbox, name); before.Doubt == Sure && l.Closure.Refuses(before) == nil {
+		e := l.Versions.edit(before)
 		e.Doubt = Suspected
 		l.save(e.Slot(), before, e)
 	}
@@ -44,8 +44,8 @@ func (l *Ledger) Suspect(name mail.Stream) {
 
 // Confirm ends an outbox's doubt, if a receipt is for its release. The caller has found that receipt to be final.
 func (l *Ledger) Confirm(receipt *mail.Attestation) {
-	if before := l.Get(mail.Outbox, receipt.Stream); before.Doubt != Sure && before.Released == receipt.Position {
-		e := l.edit(before)
+	if before := l.entries.get(mail.Outbox, receipt.Stream); before.Doubt != Sure && before.Released == receipt.Position {
+		e := l.Versions.edit(before)
 		e.Doubt, e.Attestation = Sure, receipt
 		l.save(e.Slot(), before, e)
 	}

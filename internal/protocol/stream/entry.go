@@ -53,13 +53,14 @@ type Summary struct {
 	Box            mail.Box
 	Stream         mail.Stream
 	Head, Released mail.Position
-	// Certified is a position of an outbox, above its release, that a quorum is known to have signed for. It may be zero.
+	// Certified is a position of an outbox, above its release, that a quorum is known to have signed for. It may be
+	// zero.
 	Certified mail.Position
 	// Forked marks an outbox whose sender signed two messages for one number. Beyond
 	// Certain, nobody can tell after a handover which was certified, so neither is signed again.
 	Forked bool
-	// Hearsay marks a box whose attested mark was copied from a fellow after its evidence had expired, and so may be forged.
-	// Firsthand is then the last mark that was not. See hearsay.go.
+	// Hearsay marks a box whose attested mark was copied from a fellow after its evidence had expired, and so may be
+	// forged. Firsthand is then the last mark that was not. See hearsay.go.
 	Hearsay   bool
 	Firsthand mail.Position
 	// Doubt is only an outbox's.

@@ -9,10 +9,11 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// A member that is catching up must take mail that it may have signed for, even if the evidence has expired. But whoever has kept
-// that key can forge such evidence. So the box says that its mark is hearsay, in the member's tree too. The member neither signs for
-// it nor counts as a witness to it, until live evidence or a root confirms it. A root may have an inbox's mail as hearsay too.
-// The one exception is a position that the recipient has acknowledged, for which a member signs on the recipient's word.
+// A member that is catching up must take mail that it may have signed for, even if the evidence has expired. But
+// whoever has kept that key can forge such evidence. So the box says that its mark is hearsay, in the member's tree
+// too. The member neither signs for it nor counts as a witness to it, until live evidence or a root confirms it. A root
+// may have an inbox's mail as hearsay too. The one exception is a position that the recipient has acknowledged, for
+// which a member signs on the recipient's word.
 
 // codeHearsay also gives the box's end, which no box with hearsay has. The other fields must have been coded.
 func (s *Summary) codeHearsay(c *wire.Coder) {
@@ -45,8 +46,9 @@ func (s *Summary) Witnessed() mail.Position {
 	return s.Attested()
 }
 
-// Vouched returns the last position of an inbox that a member may sign for: what it has witnessed, or else what the recipient has
-// acknowledged. No expired key can forge that, and the mail before it is owed to nobody. Its bodies are gone, so no source could certify it again.
+// Vouched returns the last position of an inbox that a member may sign for: what it has witnessed, or else what the
+// recipient has acknowledged. No expired key can forge that, and the mail before it is owed to nobody. Its bodies are
+// gone, so no source could certify it again.
 func (s *Summary) Vouched() mail.Position {
 	if seen := s.Witnessed(); seen.Number >= s.Released.Number {
 		return seen
@@ -60,7 +62,7 @@ func (l *Ledger) confirm(e *Entry, attested mail.Position) {
 	case !e.Hearsay:
 	case attested == e.Attested():
 		e.Hearsay, e.Firsthand = false, mail.Position{}
-	case attested.Number > e.Firsthand.Number && l.Holds(e, attested):
+	case attested.Number > e.Firsthand.Number && l.Bodies.holds(e, attested):
 		e.Firsthand = attested
 	}
 }
@@ -76,8 +78,8 @@ func (l *Ledger) doubted(box mail.Box) []Slot {
 // ConfirmOutboxes is for a ledger that has adopted a root. Whatever hearsay is left in them is the root's word.
 func (l *Ledger) ConfirmOutboxes() {
 	for _, slot := range l.doubted(mail.Outbox) {
-		if before, ok := l.At(slot); ok {
-			e := l.edit(before)
+		if before, ok := l.entries.at(slot); ok {
+			e := l.Versions.edit(before)
 			l.confirm(e, e.Attested())
 			l.save(slot, before, e)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -57,9 +58,9 @@ func (h Horizon) Within(limit Horizon) Horizon {
 }
 
 // FurthestHorizon returns the most that a key which is born at some time may start with.
-func (l *Ledger) FurthestHorizon(birth time.Time) Horizon {
-	oldest := mail.OldestKept(l.net, birth)
-	return Horizon{[2]mail.Epoch{oldest, oldest}, uint64(max(birth.Unix()-l.net.Founded.Unix(), 0))}
+func (c *Closure) FurthestHorizon(birth time.Time) Horizon {
+	oldest := mail.OldestKept(c.net, birth)
+	return Horizon{[2]mail.Epoch{oldest, oldest}, uint64(max(birth.Unix()-c.net.Founded.Unix(), 0))}
 }
 
 // Due is the Summary.Ends of a box that is to go at the next handover.
@@ -72,8 +73,11 @@ func (s *Summary) Finished() bool {
 	return settled && s.Stream.Epoch() > 0 && !s.Empty()
 }
 
-// closure is what a ledger knows of boxes that have gone, or are about to.
-type closure struct {
+// Closure is what a ledger knows of boxes that have gone, or are about to.
+type Closure struct {
+	net   *chain.Network
+	store kv.Store
+
 	horizon Horizon
 	// unsure is the furthest that the outboxes' horizon of a root may be, while that root is being adopted.
 	unsure mail.Epoch
@@ -82,13 +86,13 @@ type closure struct {
 	fresh map[Slot]bool
 }
 
-func openClosure(store kv.Store) closure {
-	c := closure{due: map[Slot]bool{}, fresh: map[Slot]bool{}}
+func openClosure(n *chain.Network, store kv.Store) Closure {
+	c := Closure{net: n, store: store, due: map[Slot]bool{}, fresh: map[Slot]bool{}}
 	kv.Load(store, storedHorizon, &c.horizon)
 	return c
 }
 
-func (c *closure) note(slot Slot, e *Entry) {
+func (c *Closure) note(slot Slot, e *Entry) {
 	if e.Ends == Due {
 		c.due[slot] = true
 	} else {
@@ -97,31 +101,31 @@ func (c *closure) note(slot Slot, e *Entry) {
 }
 
 // Horizon returns that of the last root that the ledger has adopted.
-func (l *Ledger) Horizon() Horizon { return l.closure.horizon }
+func (c *Closure) Horizon() Horizon { return c.horizon }
 
 // AwaitHorizon begins the adoption of a key's root. Until SetHorizon no outbox opens that the root may have closed.
-func (l *Ledger) AwaitHorizon(birth time.Time) {
-	l.closure.unsure, l.closure.fresh = mail.OldestKept(l.net, birth), map[Slot]bool{}
+func (c *Closure) AwaitHorizon(birth time.Time) {
+	c.unsure, c.fresh = mail.OldestKept(c.net, birth), map[Slot]bool{}
 }
 
 // SetHorizon ends the adoption of a root.
-func (l *Ledger) SetHorizon(h Horizon) {
-	if h != l.closure.horizon {
-		l.store.Put(storedHorizon, wire.Encode(&h))
+func (c *Closure) SetHorizon(h Horizon) {
+	if h != c.horizon {
+		c.store.Put(storedHorizon, wire.Encode(&h))
 	}
-	l.closure.horizon, l.closure.unsure = h, 0
+	c.horizon, c.unsure = h, 0
 }
 
 // Refuses returns why nothing may be written to a box, or nil. It is mail.ErrClosed if that holds for ever.
-func (l *Ledger) Refuses(e *Entry) error {
+func (c *Closure) Refuses(e *Entry) error {
 	switch {
 	case e.IsTally():
 		return mail.ErrSignature
 	case e.Box != mail.Outbox || !e.Empty():
 		return nil
-	case e.Stream.Before(l.closure.unsure):
+	case e.Stream.Before(c.unsure):
 		return mail.ErrUnavailable
-	case e.Stream.Before(l.closure.horizon.Since[mail.Outbox]):
+	case e.Stream.Before(c.horizon.Since[mail.Outbox]):
 		return mail.ErrClosed
 	}
 	return nil
@@ -129,27 +133,27 @@ func (l *Ledger) Refuses(e *Entry) error {
 
 // Forgotten reports whether a box is absent, and behind the horizon. Such an outbox is closed: it is never certified.
 func (l *Ledger) Forgotten(box mail.Box, name mail.Stream) bool {
-	behind := l.closure.unsure == 0 && name.Before(l.closure.horizon.Since[box])
-	return behind && l.Get(box, name).Empty()
+	behind := l.Closure.unsure == 0 && name.Before(l.Closure.horizon.Since[box])
+	return behind && l.entries.get(box, name).Empty()
 }
 
 // ClosedUnderParent reports whether a stream was closed under the parent of the section's key too.
 // If the section stops, its neighbours honour the certificates of that parent.
 func (l *Ledger) ClosedUnderParent(name mail.Stream) bool {
-	return l.Forgotten(mail.Outbox, name) && !l.closure.fresh[SlotOf(mail.Outbox, name)]
+	return l.Forgotten(mail.Outbox, name) && !l.Closure.fresh[SlotOf(mail.Outbox, name)]
 }
 
 // closedShare stands for the closed streams in every pair's sum, since their mail may be unread. So it is not 0 once
 // any has been closed, and is another after each closing. It is never mail.Unsettled.
-func (l *Ledger) closedShare() uint64 { return l.closure.horizon.Pruned << 1 }
+func (c *Closure) closedShare() uint64 { return c.horizon.Pruned << 1 }
 
 // End notes from which epoch a box may go, unless it is not finished or may go sooner. It reports whether it has.
 func (l *Ledger) End(box mail.Box, name mail.Stream, from mail.Epoch) bool {
-	before := l.Get(box, name)
+	before := l.entries.get(box, name)
 	if !before.Finished() || before.EndsBy(from) {
 		return false
 	}
-	e := l.edit(before)
+	e := l.Versions.edit(before)
 	e.Ends = from
 	l.save(e.Slot(), before, e)
 	return true
@@ -159,16 +163,16 @@ func (l *Ledger) End(box mail.Box, name mail.Stream, from mail.Epoch) bool {
 func (s *Summary) EndsBy(epoch mail.Epoch) bool { return 0 < s.Ends && s.Ends <= epoch }
 
 // DueBoxes returns the boxes that are Due, in no order, and their number.
-func (l *Ledger) DueBoxes() (iter.Seq[Slot], int) {
-	return maps.Keys(l.closure.due), len(l.closure.due)
+func (c *Closure) DueBoxes() (iter.Seq[Slot], int) {
+	return maps.Keys(c.due), len(c.due)
 }
 
 // Forget empties an outbox that a root has closed.
 func (l *Ledger) Forget(e *Entry) {
 	slot := e.Slot()
-	l.dropHashes(slot, e)
+	l.Bodies.dropHashes(slot, e)
 	l.Set(slot, new(Record))
-	l.closure.fresh[slot] = true
+	l.Closure.fresh[slot] = true
 }
 
 // Summaries visits up to limit boxes under a prefix, from a cursor on, which is nil at first.

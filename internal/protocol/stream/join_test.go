@@ -24,7 +24,7 @@ func (h *history) record(box mail.Box, released, head int) *Record {
 // stage gives a ledger a record's bodies, two at a time, as a copy would.
 func (h *history) stage(t interface{ Fatal(...any) }, l *Ledger, r *Record) *Record {
 	for {
-		at, err := l.Lacks(r, r.Head, true)
+		at, err := l.Records.Lacks(r, r.Head, true)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -51,11 +51,11 @@ func TestWhatTwoOutboxesJoinTo(t *testing.T) {
 		"a rival that a receipt met": {rival, 2, h.at[3], false},
 	} {
 		l := Open(n, kv.NewMemory())
-		joined := l.Join(h.stage(t, l, h.record(mail.Outbox, c.released, 3)), c.theirs.stage(t, l, c.theirs.record(mail.Outbox, 0, 5)))
+		joined := l.Records.Join(h.stage(t, l, h.record(mail.Outbox, c.released, 3)), c.theirs.stage(t, l, c.theirs.record(mail.Outbox, 0, 5)))
 		if joined.Head != c.head || joined.Forked != c.forked {
 			t.Errorf("%s: the head is %d and forked is %v", name, joined.Head.Number, joined.Forked)
 		}
-		if evidence := l.Evidence(joined.Slot(), mail.Position{}, true); Rivals(n, h.stream, evidence.Rivals) != c.forked {
+		if evidence := l.Records.Evidence(joined.Slot(), mail.Position{}, true); Rivals(n, h.stream, evidence.Rivals) != c.forked {
 			t.Errorf("%s: there are %d rivals", name, len(evidence.Rivals))
 		}
 	}
@@ -74,7 +74,7 @@ func TestWhatIsCertifiedOutlivesARivalAndAFork(t *testing.T) {
 		l := Open(n, kv.NewMemory())
 		theirs := rival.stage(t, l, rival.record(mail.Outbox, 0, 5))
 		theirs.Forked = forked
-		joined := l.Join(theirs, h.stage(t, l, certified(h.record(mail.Outbox, 0, 3))))
+		joined := l.Records.Join(theirs, h.stage(t, l, certified(h.record(mail.Outbox, 0, 3))))
 		l.Set(joined.Slot(), joined)
 		e := l.Void(l.Get(mail.Outbox, h.stream))
 		if marks(t, e, h.at[0], h.at[3]); e.Certified != h.at[3] || e.Forked != forked {
@@ -99,7 +99,7 @@ func TestARecordDoesNotCoverWhatItLoses(t *testing.T) {
 		"the closing of a fork":  {h.record(mail.Outbox, 0, 5), {Summary: Summary{Stream: h.stream, Forked: true}}},
 	} {
 		h.stage(t, l, h.record(pair[1].Box, 0, 5))
-		if l.Covers(pair[0], pair[1]) {
+		if l.Records.Covers(pair[0], pair[1]) {
 			t.Errorf("%s may be lost", name)
 		}
 	}
@@ -114,7 +114,7 @@ func TestARecordsReleaseMustLieOnItsChain(t *testing.T) {
 		h.stage(t, l, h.record(mail.Inbox, 0, 5))
 		r := h.record(mail.Inbox, 0, 5)
 		r.Released = rival.at[3]
-		if _, err := l.Lacks(r, r.Head, false); err == nil {
+		if _, err := l.Records.Lacks(r, r.Head, false); err == nil {
 			t.Errorf("with %d held, an acknowledgement of another branch counts", held)
 		}
 	}
@@ -128,7 +128,7 @@ func TestAnyRecordsHaveAJoinThatCoversThem(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, box := kv.NewMemory(), mail.Box(rapid.IntRange(0, 1).Draw(t, "box"))
 		l := Open(n, store)
-		l.Retain(rapid.Bool().Draw(t, "sealed"))
+		l.Versions.Retain(rapid.Bool().Draw(t, "sealed"))
 		var records []*Record
 		for range rapid.IntRange(1, 5).Draw(t, "records") {
 			h, head := rapid.SampledFrom(branches).Draw(t, "branch"), rapid.IntRange(1, 6).Draw(t, "head")
@@ -141,14 +141,14 @@ func TestAnyRecordsHaveAJoinThatCoversThem(t *testing.T) {
 				checkBox(t, Open(n, store), r)
 			}
 		}
-		joined := l.Join(records...)
-		if l.Strays(joined) {
+		joined := l.Records.Join(records...)
+		if l.Records.Strays(joined) {
 			t.Fatalf("%+v has a mark that is not on its chain", joined.Summary)
 		}
 		l.Set(joined.Slot(), joined)
 		checkBox(t, Open(n, store), joined)
 		for _, r := range records {
-			if at, err := l.Lacks(r, r.Head, true); at.Number > 0 || err != nil || !l.Covers(joined, r) {
+			if at, err := l.Records.Lacks(r, r.Head, true); at.Number > 0 || err != nil || !l.Records.Covers(joined, r) {
 				t.Fatalf("%+v does not cover %+v, or that lacks body %d: %v", joined.Summary, r.Summary, at.Number, err)
 			}
 		}
@@ -165,14 +165,14 @@ func checkBox(t *rapid.T, l *Ledger, r *Record) {
 		at, size = m.Position(l.net), size+int64(Size(&m))
 	}
 	parsed, ok := ParseRecord(KeyOf(r.Slot()), wire.Encode(r))
-	if !ok || parsed.Summary != r.Summary || e.Summary != r.Summary || at != r.Head || l.Bytes() != size {
-		t.Fatalf("the box is %+v with %d bytes, and should be %+v with %d", e.Summary, l.Bytes(), r.Summary, size)
+	if !ok || parsed.Summary != r.Summary || e.Summary != r.Summary || at != r.Head || l.Totals.Bytes() != size {
+		t.Fatalf("the box is %+v with %d bytes, and should be %+v with %d", e.Summary, l.Totals.Bytes(), r.Summary, size)
 	}
 }
 
 func sweep(l *Ledger, keep ...quorum.Hash) {
-	for cursor := l.Sweep(keep, nil); cursor != nil; {
-		cursor = l.Sweep(keep, cursor)
+	for cursor := l.Versions.Sweep(keep, nil); cursor != nil; {
+		cursor = l.Versions.Sweep(keep, cursor)
 	}
 }
 
@@ -180,18 +180,18 @@ func TestATreesBodiesOutliveTheirReleaseUntilASweepWithoutIt(t *testing.T) {
 	n, store := network(), kv.NewMemory()
 	h, l := write(n, 1, "abcd"), Open(n, store)
 	l.Apply(h.update(mail.Inbox, 0, 2), h.at[2])
-	root, _ := l.Commit()
+	root, _ := l.Versions.Commit()
 	l = Open(n, store)
 	l.Apply(h.acked(h.update(mail.Inbox, 2, 4), h.at[1]), h.at[4])
 	l.Apply(h.acked(h.update(mail.Inbox, 4, 4), h.at[4]), mail.Position{})
 	slot := SlotOf(mail.Inbox, h.stream)
-	if sweep(l, root); len(l.Page(slot, h.at[2], 0, 1<<20)) != 2 || len(l.Page(slot, h.at[4], 0, 1<<20)) != 0 {
+	if sweep(l, root); len(l.Bodies.Page(slot, h.at[2], 0, 1<<20)) != 2 || len(l.Bodies.Page(slot, h.at[4], 0, 1<<20)) != 0 {
 		t.Error("the committed bodies should stay, and only those")
 	}
-	later, _ := Open(n, store).Commit()
+	later, _ := Open(n, store).Versions.Commit()
 	l = Open(n, store)
 	sweep(l)
-	if _, err := l.Trees().Get(root, KeyOf(slot)); err == nil || later == root || len(l.Page(slot, h.at[2], 0, 1<<20)) > 0 {
+	if _, err := l.Versions.Trees().Get(root, KeyOf(slot)); err == nil || later == root || len(l.Bodies.Page(slot, h.at[2], 0, 1<<20)) > 0 {
 		t.Error("the old version has stayed")
 	}
 }
@@ -205,11 +205,11 @@ func TestDroppedBoxesLeaveTheTree(t *testing.T) {
 			kept.Apply(u, mail.Position{Number: 1})
 		}
 	}
-	l.Commit()
+	l.Versions.Commit()
 	for !l.Drop(keep) {
 	}
-	got, _ := l.Commit()
-	if want, _ := kept.Commit(); got != want {
+	got, _ := l.Versions.Commit()
+	if want, _ := kept.Versions.Commit(); got != want {
 		t.Error("the tree is not that of the boxes which were kept")
 	}
 }
@@ -231,11 +231,11 @@ func TestABodyThatWasKeptAsideIsStoredOnceWhenItArrives(t *testing.T) {
 		n, store := network(), kv.NewMemory()
 		h, l := write(n, 1, "a"), Open(n, store)
 		slot := SlotOf(mail.Inbox, h.stream)
-		l.Retain(true)
+		l.Versions.Retain(true)
 		h.stage(t, l, h.record(mail.Inbox, 0, 1))
-		l.Retain(sealed)
+		l.Versions.Retain(sealed)
 		l.Apply(h.update(mail.Inbox, 0, 1), h.at[1])
-		if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Page(slot, h.at[1], 0, 1)) != 1 {
+		if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Bodies.Page(slot, h.at[1], 0, 1)) != 1 {
 			t.Errorf("sealed %v: it is not stored exactly once", sealed)
 		}
 	}
@@ -246,11 +246,11 @@ func TestABodyThatWasKeptAsideBeforeARestartIsStoredOnce(t *testing.T) {
 	n, store := network(), kv.NewMemory()
 	h, l := write(n, 1, "a"), Open(n, store)
 	slot := SlotOf(mail.Inbox, h.stream)
-	l.Retain(true)
+	l.Versions.Retain(true)
 	h.stage(t, l, h.record(mail.Inbox, 0, 1))
 	l = Open(n, store)
 	l.Apply(h.update(mail.Inbox, 0, 1), h.at[1])
-	if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Page(slot, h.at[1], 0, 1)) != 1 {
+	if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Bodies.Page(slot, h.at[1], 0, 1)) != 1 {
 		t.Error("it is not stored exactly once")
 	}
 }
@@ -261,10 +261,10 @@ func TestABodyThatAHandoverBringsBackIsStoredOnce(t *testing.T) {
 	h, l := write(n, 1, "a"), Open(n, store)
 	slot := SlotOf(mail.Inbox, h.stream)
 	l.Apply(h.update(mail.Inbox, 0, 1), h.at[1])
-	l.Retain(true)
+	l.Versions.Retain(true)
 	l.Apply(h.acked(h.update(mail.Inbox, 1, 1), h.at[1]), mail.Position{})
 	l.Set(slot, h.record(mail.Inbox, 0, 1))
-	if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Page(slot, h.at[1], 0, 1)) != 1 {
+	if _, twice := store.Get(keptKey(slot, keptBody, h.at[1])); twice || len(l.Bodies.Page(slot, h.at[1], 0, 1)) != 1 {
 		t.Error("it is not stored exactly once")
 	}
 }

@@ -32,13 +32,13 @@ func TestAnAcknowledgementTakesLittleRoom(t *testing.T) {
 	n, store := network(), &meter{Memory: kv.NewMemory()}
 	h, l := write(n, 1, strings.Repeat("a", last)), Open(n, store)
 	l.Apply(h.update(mail.Inbox, 0, last), h.at[last])
-	l.Commit()
+	l.Versions.Commit()
 	mailed := store.written
 	l.Apply(h.acked(h.update(mail.Inbox, last, last), h.at[last]), mail.Position{})
-	if written := store.written - mailed; written > mailed/5 || l.Bytes() > 0 {
-		t.Errorf("to acknowledge %d bytes, it wrote %d, and %d are left", mailed, written, l.Bytes())
+	if written := store.written - mailed; written > mailed/5 || l.Totals.Bytes() > 0 {
+		t.Errorf("to acknowledge %d bytes, it wrote %d, and %d are left", mailed, written, l.Totals.Bytes())
 	}
-	l.Commit()
+	l.Versions.Commit()
 	if sweep(l); store.loose() > 0 {
 		t.Errorf("%d keys outlast a sweep", store.loose())
 	}
@@ -59,7 +59,7 @@ func TestASweepTakesTheBodiesOfACopyThatWasNeverFinished(t *testing.T) {
 			l.Set(record.Slot(), record)
 			want = 4
 		}
-		if sweep(l); store.loose() != want || len(l.Page(record.Slot(), record.Head, 0, 1<<20)) != want {
+		if sweep(l); store.loose() != want || len(l.Bodies.Page(record.Slot(), record.Head, 0, 1<<20)) != want {
 			t.Errorf("finished: %v, and %d keys are left", finished, store.loose())
 		}
 	}

@@ -28,10 +28,10 @@ func (l *Ledger) Others(e *Entry) uint64 {
 	if e.Stream.IsRule() {
 		return 0
 	}
-	if slices.ContainsFunc(l.Pending(&e.Stream), func(nonce [8]byte) bool { return nonce != e.Stream.Nonce }) {
+	if slices.ContainsFunc(l.Totals.Pending(&e.Stream), func(nonce [8]byte) bool { return nonce != e.Stream.Nonce }) {
 		return mail.Unsettled
 	}
-	return l.Past(&e.Stream).Sum ^ e.share() ^ l.closedShare()
+	return l.Past(&e.Stream).Sum ^ e.share() ^ l.Closure.closedShare()
 }
 
 // Outranked reports whether a message finds its outbox idle, and would be read before mail that another stream has had.
@@ -40,10 +40,10 @@ func (l *Ledger) Outranked(e *Entry, m *mail.Message) (top mail.SignedRank, outr
 	if e.Held() > 0 || m.After != e.Head || !m.MayBeOutranked() {
 		return top, false
 	}
-	top, pending := l.Past(&e.Stream).Top, l.Pending(&e.Stream)
+	top, pending := l.Past(&e.Stream).Top, l.Totals.Pending(&e.Stream)
 	for _, nonce := range pending[:min(len(pending), maxCompared)] {
 		other := mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient, Nonce: nonce}
-		box := l.Get(mail.Outbox, other)
+		box := l.entries.get(mail.Outbox, other)
 		if m.Number() == 1 && box.Certified.Number > 0 {
 			return box.Top, true // that mail may be accepted, and a new stream must wait for its receipt
 		}
@@ -59,10 +59,10 @@ func (l *Ledger) Overtakes(e *Entry) bool {
 	if e.Box != mail.Outbox || e.Certain().Number > 0 || e.Stream.IsRule() {
 		return false
 	}
-	pending := l.Pending(&e.Stream)
+	pending := l.Totals.Pending(&e.Stream)
 	return slices.ContainsFunc(pending[:min(len(pending), maxCompared)], func(nonce [8]byte) bool {
 		other := mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient, Nonce: nonce}
-		return other != e.Stream && !other.IsRule() && l.precedes(l.Get(mail.Outbox, other), e)
+		return other != e.Stream && !other.IsRule() && l.precedes(l.entries.get(mail.Outbox, other), e)
 	})
 }
 

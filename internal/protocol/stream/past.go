@@ -1,15 +1,9 @@
 package stream
 
 import (
-	"bytes"
-	"maps"
-	"slices"
-
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 // Each vote on an outbox is about all its sender's streams to the recipient. They may be very many,
@@ -31,13 +25,6 @@ func (p *Past) Code(c *wire.Coder) {
 	p.Top.Code(c)
 }
 
-// sender is what is kept in memory of all the outboxes of one sender.
-type sender struct {
-	boxes   int
-	top     mail.SignedRank
-	pending map[address.Address][][8]byte // the nonces, by recipient
-}
-
 // past reports whether a box is counted in its pair's Past. A rule is no mail, so no reader would meet it.
 // A rank may be too high, but never too low, so a stream that may have had a receipt counts too.
 func (s *Summary) past() bool {
@@ -45,7 +32,8 @@ func (s *Summary) past() bool {
 	return s.Box == mail.Outbox && receipted && !s.Stream.IsRule()
 }
 
-// share returns what a box adds to its Past's Sum. One in doubt may have had any receipt, so it differs from all that are sure.
+// share returns what a box adds to its Past's Sum. One in doubt may have had any receipt, so it differs from all that
+// are sure.
 func (s *Summary) share() uint64 {
 	switch {
 	case !s.past():
@@ -71,24 +59,6 @@ func (s *Summary) pending() bool { return s.Box == mail.Outbox && s.Deliverable(
 func (l *Ledger) Past(s *mail.Stream) (past Past) {
 	kv.Load(l.store, pastKey(s), &past)
 	return past
-}
-
-// Pending returns the nonces of the streams between the same two whose outboxes await receipts. They must not be modified.
-func (l *Ledger) Pending(s *mail.Stream) [][8]byte {
-	if from := l.senders[s.Sender]; from != nil {
-		return from.pending[s.Recipient]
-	}
-	return nil
-}
-
-// Sent returns a sender's highest rank, and in order the recipients whose receipts it awaits, unless those are over a limit.
-func (l *Ledger) Sent(key quorum.PublicKey, limit int) (top mail.SignedRank, awaited []address.Address, ok bool) {
-	from := l.senders[key]
-	if from == nil || len(from.pending) > limit {
-		return top, nil, from == nil
-	}
-	compare := func(a, b address.Address) int { return bytes.Compare(a[:], b[:]) }
-	return from.top, slices.SortedFunc(maps.Keys(from.pending), compare), true
 }
 
 func notePast(store kv.Store, before, after *Entry) {
@@ -128,44 +98,5 @@ func RebuildPasts(store kv.Store) {
 	}
 	for _, box := range boxes {
 		notePast(store, &Entry{}, &Entry{Summary: box})
-	}
-}
-
-func (l *Ledger) noteSender(before, after *Entry) {
-	if after.Box != mail.Outbox {
-		return
-	}
-	from := l.senders[after.Stream.Sender]
-	if from == nil {
-		from = new(sender)
-		l.senders[after.Stream.Sender] = from
-	}
-	from.top = from.top.Join(after.Top)
-	from.notePending(before, after)
-	if !after.Empty() {
-		from.boxes++
-	}
-	if !before.Empty() {
-		from.boxes--
-	}
-	if from.boxes == 0 {
-		delete(l.senders, after.Stream.Sender)
-	}
-}
-
-func (s *sender) notePending(before, after *Entry) {
-	to, nonce := after.Stream.Recipient, after.Stream.Nonce
-	switch {
-	case before.pending() == after.pending():
-	case after.pending() && s.pending == nil:
-		s.pending = map[address.Address][][8]byte{to: {nonce}}
-	case after.pending():
-		s.pending[to] = append(s.pending[to], nonce)
-	case len(s.pending[to]) > 1:
-		s.pending[to] = slices.DeleteFunc(s.pending[to], func(other [8]byte) bool { return other == nonce })
-	case len(s.pending) > 1:
-		delete(s.pending, to)
-	default:
-		s.pending = nil // most senders are idle
 	}
 }

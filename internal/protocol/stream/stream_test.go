@@ -91,8 +91,8 @@ func TestAReceiptLeavesHashesAndEndsADeadBranch(t *testing.T) {
 	marks(t, e, h.at[1], rival.at[4])
 	e, _ = l.Apply(&Update{Stream: h.stream}, h.at[3])
 	marks(t, e, h.at[3], h.at[3])
-	if !l.Holds(e, h.at[1]) || l.Holds(e, rival.at[2]) || l.Holds(e, rival.at[4]) || l.Bytes() != 0 {
-		t.Errorf("the wrong hashes are left, or %d bytes", l.Bytes())
+	if !l.Holds(e, h.at[1]) || l.Holds(e, rival.at[2]) || l.Holds(e, rival.at[4]) || l.Totals.Bytes() != 0 {
+		t.Errorf("the wrong hashes are left, or %d bytes", l.Totals.Bytes())
 	}
 }
 
@@ -183,7 +183,7 @@ func TestLedgersConvergeInAnyOrder(t *testing.T) {
 					l.Apply(item.update, item.attested)
 				}
 			}
-			roots[i], _ = l.Commit()
+			roots[i], _ = l.Versions.Commit()
 			audit(t, l, histories)
 			audit(t, Open(n, store), histories)
 		}
@@ -201,20 +201,20 @@ func audit(t *rapid.T, l *Ledger, histories []*history) {
 			e := l.Get(box, h.stream)
 			want, size := h.messages[e.Released.Number:e.Head.Number], int64(0)
 			same := func(a, b mail.Message) bool { return a.Position(h.net) == b.Position(h.net) }
-			page := l.Page(e.Slot(), e.Head, e.Released.Number, 1<<20)
+			page := l.Bodies.Page(e.Slot(), e.Head, e.Released.Number, 1<<20)
 			if slices.Reverse(page); !slices.EqualFunc(l.First(e, 0, 99, 1<<20), want, same) || !slices.EqualFunc(page, want, same) {
 				t.Fatalf("box %d lacks bodies from %d to %d", box, e.Released.Number, e.Head.Number)
 			}
 			for i := range want {
 				size += int64(Size(&want[i]))
 			}
-			if total += size; box == mail.Inbox && l.Mailbox(h.stream.Recipient) != size {
-				t.Fatalf("a mailbox of %d bytes counts as %d", size, l.Mailbox(h.stream.Recipient))
+			if total += size; box == mail.Inbox && l.Totals.Mailbox(h.stream.Recipient) != size {
+				t.Fatalf("a mailbox of %d bytes counts as %d", size, l.Totals.Mailbox(h.stream.Recipient))
 			}
 		}
 	}
-	if l.Bytes() != total {
-		t.Fatalf("%d bytes count as %d", total, l.Bytes())
+	if l.Totals.Bytes() != total {
+		t.Fatalf("%d bytes count as %d", total, l.Totals.Bytes())
 	}
 }
 

@@ -28,9 +28,9 @@ func (e *Entry) hashes() uint64 {
 // HashBytes is the part of Overhead that Trim can free.
 func (e *Entry) HashBytes() int64 { return int64(e.hashes()) * hashRecord }
 
-func (l *Ledger) dropHashes(slot Slot, e *Entry) {
+func (b *Bodies) dropHashes(slot Slot, e *Entry) {
 	for back := range e.hashes() {
-		l.store.Delete(bodyKey(slot, e.Released.Number-back))
+		b.store.Delete(bodyKey(slot, e.Released.Number-back))
 	}
 }
 
@@ -53,8 +53,8 @@ func (l *Ledger) Trim() {
 		return l.trimAt == nil
 	})
 	for _, before := range idle {
-		slot, e := before.Slot(), l.edit(before)
-		l.dropHashes(slot, e)
+		slot, e := before.Slot(), l.Versions.edit(before)
+		l.Bodies.dropHashes(slot, e)
 		e.trimmed = e.Released.Number
 		l.save(slot, before, e)
 	}

@@ -34,7 +34,7 @@ func (w *Listing) Passed(slot Slot) bool { return w.done || bytes.Compare(entryK
 // Unread goes on with a listing until it has looked at limit boxes or visit returns false, and returns how
 // many it has looked at. It visits the inboxes that hold mail. Visit must not write, nor keep its argument.
 func (l *Ledger) Unread(w *Listing, limit int, visit func(*Entry) bool) (looked int) {
-	if w.done || l.mailboxes[w.Recipient] == 0 {
+	if w.done || l.Totals.mailboxes[w.Recipient] == 0 {
 		w.done = true
 		return 0
 	}

@@ -35,9 +35,9 @@ func TestACommitReadsBackOnlyWhatDidNotFitInMemory(t *testing.T) {
 		l := Open(n, store)
 		releaseOutboxes(l, count, 1)
 		releaseOutboxes(l, 10, 2)
-		want, _ := Open(n, disk.Clone()).Commit()
+		want, _ := Open(n, disk.Clone()).Versions.Commit()
 		store.boxes = 0
-		if got, _ := l.Commit(); got != want || store.boxes > max(0, count-maxNoted+10) {
+		if got, _ := l.Versions.Commit(); got != want || store.boxes > max(0, count-maxNoted+10) {
 			t.Errorf("of %d changes, %d were read; the tree is right: %v", count, store.boxes, got == want)
 		}
 	}
@@ -46,14 +46,14 @@ func TestACommitReadsBackOnlyWhatDidNotFitInMemory(t *testing.T) {
 func TestASweepReadsEveryNodeOnlyIfManyHaveBeenWritten(t *testing.T) {
 	l := Open(network(), kv.NewMemory())
 	releaseOutboxes(l, 500, 1)
-	if l.Commit(); !l.SweptEnough(l.Sweep(nil, nil)) {
+	if l.Versions.Commit(); !l.Versions.SweptEnough(l.Versions.Sweep(nil, nil)) {
 		t.Error("the nodes are read, though none is old")
 	}
 	for number := range uint64(4) {
 		releaseOutboxes(l, 500, 2+number)
-		l.Commit()
+		l.Versions.Commit()
 	}
-	if l.SweptEnough(l.Sweep(nil, nil)) {
+	if l.Versions.SweptEnough(l.Versions.Sweep(nil, nil)) {
 		t.Error("four old versions of the tree stay")
 	}
 }

@@ -19,9 +19,9 @@ func TestVettingLetsNoWrongSignatureThrough(t *testing.T) {
 			if spoiltBefore {
 				spoil()
 			}
-			l.Vet(good.update(mail.Outbox, 0, 3), bad.update(mail.Outbox, 0, 3))
-			if vetted := len(l.vetted) == 6; vetted == spoiltBefore {
-				t.Errorf("%d signatures were vetted", len(l.vetted))
+			l.Signatures.Vet(good.update(mail.Outbox, 0, 3), bad.update(mail.Outbox, 0, 3))
+			if vetted := len(l.Signatures.vetted) == 6; vetted == spoiltBefore {
+				t.Errorf("%d signatures were vetted", len(l.Signatures.vetted))
 			}
 			spoil()
 			if e, err := l.Apply(good.update(mail.Outbox, 0, 3), mail.Position{}); err != nil || e.Head != good.at[3] {
@@ -42,9 +42,9 @@ func TestVettingDoesNotCoverAMessageThatHasChanged(t *testing.T) {
 		"recipient": func(m *mail.Message) { m.Stream.Recipient[0]++ },
 	} {
 		l, u := Open(n, kv.NewMemory()), write(n, 1, "a").update(mail.Outbox, 0, 1)
-		l.Vet(u)
+		l.Signatures.Vet(u)
 		change(&u.Messages[0])
-		if _, err := l.Check(&u.Messages[0]); !errors.Is(err, mail.ErrSignature) {
+		if _, err := l.Signatures.Check(&u.Messages[0]); !errors.Is(err, mail.ErrSignature) {
 			t.Errorf("another %s: %v", name, err)
 		}
 	}

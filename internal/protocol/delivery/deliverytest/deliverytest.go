@@ -152,7 +152,7 @@ func (n *Node) Store(box mail.Box, m Mail) {
 	if box == mail.Inbox {
 		update.Attestation, attested = m.Certificate, m.Head
 	}
-	n.Ledger.Vet(update)
+	n.Ledger.Signatures.Vet(update)
 	if _, err := n.Ledger.Apply(update, attested); err != nil {
 		n.t.Fatal(err)
 	}

@@ -1,0 +1,114 @@
+package stream
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Totals is what the ledger keeps in memory about all its boxes, so that it need not look through them.
+type Totals struct {
+	bytes     int64
+	mailboxes map[address.Address]int64 // bytes of unread mail
+	senders   map[quorum.PublicKey]*sender
+}
+
+// sender is what is kept in memory of all the outboxes of one sender.
+type sender struct {
+	boxes   int
+	top     mail.SignedRank
+	pending map[address.Address][][8]byte // the nonces, by recipient
+}
+
+// Bytes is the size of all bodies held.
+func (t *Totals) Bytes() int64 { return t.bytes }
+
+// Mailbox is the size of a recipient's unread mail.
+func (t *Totals) Mailbox(recipient address.Address) int64 { return t.mailboxes[recipient] }
+
+// HasMail reports whether any box under a prefix holds mail that is yet to be delivered or read.
+func (t *Totals) HasMail(p address.Prefix) bool {
+	for key, s := range t.senders {
+		if len(s.pending) > 0 && p.Contains(mail.AddressOf(key)) {
+			return true
+		}
+	}
+	for recipient := range t.mailboxes {
+		if p.Contains(recipient) {
+			return true
+		}
+	}
+	return false
+}
+
+// Pending returns the nonces of the streams between the same two whose outboxes await receipts. They must not be
+// modified.
+func (t *Totals) Pending(s *mail.Stream) [][8]byte {
+	if from := t.senders[s.Sender]; from != nil {
+		return from.pending[s.Recipient]
+	}
+	return nil
+}
+
+// Sent returns a sender's highest rank, and in order the recipients whose receipts it awaits, unless those are over a
+// limit.
+func (t *Totals) Sent(key quorum.PublicKey, limit int) (top mail.SignedRank, awaited []address.Address, ok bool) {
+	from := t.senders[key]
+	if from == nil || len(from.pending) > limit {
+		return top, nil, from == nil
+	}
+	compare := func(a, b address.Address) int { return bytes.Compare(a[:], b[:]) }
+	return from.top, slices.SortedFunc(maps.Keys(from.pending), compare), true
+}
+
+func (t *Totals) account(e *Entry, delta int64) {
+	t.bytes += delta
+	if e.Box == mail.Inbox {
+		if t.mailboxes[e.Stream.Recipient] += delta; t.mailboxes[e.Stream.Recipient] == 0 {
+			delete(t.mailboxes, e.Stream.Recipient)
+		}
+	}
+}
+
+func (t *Totals) noteSender(before, after *Entry) {
+	if after.Box != mail.Outbox {
+		return
+	}
+	from := t.senders[after.Stream.Sender]
+	if from == nil {
+		from = new(sender)
+		t.senders[after.Stream.Sender] = from
+	}
+	from.top = from.top.Join(after.Top)
+	from.notePending(before, after)
+	if !after.Empty() {
+		from.boxes++
+	}
+	if !before.Empty() {
+		from.boxes--
+	}
+	if from.boxes == 0 {
+		delete(t.senders, after.Stream.Sender)
+	}
+}
+
+func (s *sender) notePending(before, after *Entry) {
+	to, nonce := after.Stream.Recipient, after.Stream.Nonce
+	switch {
+	case before.pending() == after.pending():
+	case after.pending() && s.pending == nil:
+		s.pending = map[address.Address][][8]byte{to: {nonce}}
+	case after.pending():
+		s.pending[to] = append(s.pending[to], nonce)
+	case len(s.pending[to]) > 1:
+		s.pending[to] = slices.DeleteFunc(s.pending[to], func(other [8]byte) bool { return other == nonce })
+	case len(s.pending) > 1:
+		delete(s.pending, to)
+	default:
+		s.pending = nil // most senders are idle
+	}
+}
