@@ -13,10 +13,10 @@ func horizonMutants() []mutant {
 		third, "false claims got",
 	}, {
 		"horizon: a merge drops the sibling's", "internal/protocol/repair/horizon.go",
-		"theirs.Within(r.ledger.Closure.FurthestHorizon(birth))", "theirs.Within(stream.Horizon{})",
+		"theirs.Within(s.ledger.Closure.FurthestHorizon(birth))", "theirs.Within(stream.Horizon{})",
 		closed, "a restored sender was told",
 	}, {
-		"horizon: a split drops it", "internal/protocol/repair/repair.go",
+		"horizon: a split drops it", "internal/protocol/repair/states.go",
 		"Last: stream.HorizonKey", "Last: table.Range.Last",
 		closed, "a restored sender was told",
 	}}

@@ -5,14 +5,14 @@ func judgeMutants() []mutant {
 	const doubt, voter, stranded = "internal/protocol/repair/doubt.go", "internal/protocol/round/voter.go", "internal/protocol/atlas/stranded.go"
 	return []mutant{{
 		"judge: passing over an expired receipt without a doubt", doubt,
-		"r.ledger.Suspect(w.to.Stream)", "",
+		"im.ledger.Suspect(w.to.Stream)", "",
 		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
 	}, {
 		"judge: catching up without those who could raise a doubt", "internal/protocol/repair/survey.go",
-		"r.scan(from, m.Root)", "",
+		"ss.scan(from, m.Root)", "",
 		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
 	}, {
-		"judge: any receipt ends a doubt", doubt,
+		"judge: any receipt ends a doubt", "internal/protocol/repair/view.go",
 		" && !receipt.Full", "",
 		machines("TestASourceThatHasForgottenAccepts"), "the rival is accepted",
 	}, {
@@ -29,15 +29,15 @@ func judgeMutants() []mutant {
 		machines("TestAnOutboxInDoubtDelivers"), "it is not delivered",
 	}, {
 		"judge: a provisional rival wins a sync", "internal/protocol/repair/disputes.go",
-		"case c.Purpose != Adopt && r.provisional(joined)", "case false && r.provisional(joined)",
+		"case c.Purpose != Adopt && im.provisional(joined)", "case false && im.provisional(joined)",
 		machines("TestProvisionalMailTakesThePlace"), "a sync has replaced the mail",
 	}, {
-		"judge: a provisional rival wins a handover", "internal/protocol/repair/lapsed.go",
-		" || r.provisional(record)", "",
+		"judge: a provisional rival wins a handover", "internal/protocol/repair/view.go",
+		" || v.provisional(record)", "",
 		machines("TestProvisionalMailTakesThePlace"), "after a handover",
 	}, {
 		"judge: a provisional rival outlasts a root", "internal/protocol/repair/want.go",
-		"r.provisional(own) && ", "false && ",
+		"im.provisional(own) && ", "false && ",
 		machines("TestProvisionalMailTakesThePlace"), "after a handover",
 	}, {
 		"judge: a root keeps a bare receipt that nobody witnesses", "internal/protocol/repair/scales.go",

@@ -2,7 +2,7 @@ package main
 
 // lapsedMutants each break one rule on evidence whose key has expired.
 func lapsedMutants() []mutant {
-	const lapsed, disputes, scales = "internal/protocol/repair/lapsed.go", "internal/protocol/repair/disputes.go", "internal/protocol/repair/scales.go"
+	const lapsed, disputes, scales = "internal/protocol/repair/arbiter.go", "internal/protocol/repair/disputes.go", "internal/protocol/repair/scales.go"
 	voting, sparing := machines("TestAMemberVotesForNoStateThatErases"), machines("TestReceiptsThatHaveExpired")
 	return []mutant{{
 		"lapsed: voting for a release that is in doubt", "internal/protocol/repair/want.go",
@@ -18,10 +18,10 @@ func lapsedMutants() []mutant {
 		voting, "it votes: true",
 	}, {
 		"lapsed: a leader that spares nothing", lapsed,
-		"seen[d.Key] = true; r.weak(joined, r.soon()) {", "seen[d.Key] = true; false {",
+		"seen[d.Key] = true; ar.weak(joined, ar.soon()) {", "seen[d.Key] = true; false {",
 		sparing, "and holds the messages after",
 	}, {
-		"lapsed: catching up on an expired receipt", "internal/protocol/repair/want.go",
+		"lapsed: catching up on an expired receipt", "internal/protocol/repair/evidence.go",
 		"c.Purpose == CatchUp && evidence.Box == mail.Inbox", "false",
 		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
 	}, {
@@ -54,11 +54,11 @@ func lapsedMutants() []mutant {
 		suite{pkg: "./model", tests: "TestTheHonestReportsSuffice"}, "no state satisfies",
 	}, {
 		"lapsed: passing over an outbox with an empty disk", disputes,
-		"len(c.disputes) > 0 && r.forgot() && !r.mayPassOver(c.disputes) {", "false {",
+		"len(c.disputes) > 0 && cs.disputes.forgot() && !cs.disputes.mayPassOver(c.disputes) {", "false {",
 		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
 	}, {
 		"forgotten: passing over what it may have signed for under a live key", disputes,
-		"if r.atlas.Live(own.Key) {", "if false {",
+		"if dl.atlas.Live(own.Key) {", "if false {",
 		machines("TestAMemberThatHasForgottenDoesNotPassOver"), "without the accepted message",
 	}, {
 		"forgotten: passing over certified mail", disputes,
@@ -66,7 +66,7 @@ func lapsedMutants() []mutant {
 		machines("TestAMemberThatHasForgottenPassesOverNoCertifiedMail"), "it waits for the mail: false",
 	}, {
 		"forgotten: waiting for good for mail that was promised to nobody", disputes,
-		" && !r.mayPassOver(c.disputes)", "",
+		" && !cs.disputes.mayPassOver(c.disputes)", "",
 		machines("TestAllStreamsGoOnAfterAnOutage"), "the section is expired",
 	}, {
 		"forgotten: a state that leaves out over a third", scales,
@@ -89,8 +89,8 @@ func lapsedMutants() []mutant {
 		"case errors.Is(err, mail.ErrConflict) && ", "case false && errors.Is(err, mail.ErrConflict) && ",
 		machines("TestARivalOfAForgottenMessage"), "the rival is accepted",
 	}, {
-		"lapsed: passing over all evidence under an expired key", "internal/protocol/repair/want.go",
-		"careful := c.mends() ||", "careful := c.mends() || !r.atlas.Live(r.atlas.Own().Key) ||",
+		"lapsed: passing over all evidence under an expired key", "internal/protocol/repair/evidence.go",
+		"careful := c.mends() ||", "careful := c.mends() || !ec.atlas.Live(ec.atlas.Own().Key) ||",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: passing over an outbox under an expired key", disputes,
@@ -106,23 +106,23 @@ func lapsedMutants() []mutant {
 		machines("TestAMemberBelievesNoExpiredReceipt/old"), "the messages after 2",
 	}, {
 		"lapsed: believing a receipt before enough have been heard", disputes,
-		"0, !forgot && !r.surveyed, uint64(0)", "0, false, uint64(0)",
+		"0, !forgot && !dl.surveyed, uint64(0)", "0, false, uint64(0)",
 		machines("TestAMemberBelievesNoExpiredReceipt/own"), "the messages after 2",
 	}, {
 		"lapsed: never going back for disputed mail", "internal/protocol/repair/survey.go",
-		"r.revisit(s)", "",
+		"ss.revisit(s)", "",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: a member that is not copied again still opposes", disputes,
-		"delete(r.disputed, member)", "",
+		"delete(ss.disputes.shown, member)", "",
 		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
 	}, {
 		"reclaim: never asking a source again", "internal/protocol/repair/orphans.go",
-		"r.Question(w.to.Stream, w.to.Head)", "",
+		"o.hooks.Question(w.to.Stream, w.to.Head)", "",
 		machines("TestAnEvictedMemberKeepsMail"), "nodes hold the message",
 	}, {
 		"reclaim: sweeping away what a root lacks", "internal/protocol/repair/repair.go",
-		"r.offered, r.orphans(), ", "r.offered, ",
+		"r.offered, r.Orphans.root(), ", "r.offered, ",
 		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}, {
 		"reclaim: dropping the other half's mail unasked", "internal/protocol/handoff/sweeper.go",
@@ -143,7 +143,7 @@ func lapsedMutants() []mutant {
 		machines("TestAFoundingReserve"), "members that ignore it",
 	}, {
 		"reclaim: all or nothing of a forked stream", "internal/protocol/repair/orphans.go",
-		"r.takePart(c, w)", "",
+		"\tif !asked {", "\tif !asked || true {",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is knocking",
 	}, {
 		"reclaim: leaving with mail that the root lacks", "internal/protocol/roster/leaver.go",
@@ -151,11 +151,11 @@ func lapsedMutants() []mutant {
 		machines("TestAMemberThatLeavesHandsOn"), "the holder is left",
 	}, {
 		"hearsay: in place of a chain that the member has signed for", "internal/protocol/repair/disputes.go",
-		"if r.adjoins(live, record) || !forgot && record.Certified.Number == 0 && r.ledger.Holds(live, record.Released) {", "if false {",
+		"if dl.adjoins(live, record) || !forgot && record.Certified.Number == 0 && dl.ledger.Holds(live, record.Released) {", "if false {",
 		machines("TestALeaderCannotTakeAStreamBack"), "has forgotten four messages",
 	}, {
 		"disks: copying all that a sibling names", "internal/protocol/repair/copy.go",
-		"c.Purpose == Mirror && r.space.Overrun(c.bytes)", "false",
+		"c.Purpose == Mirror && cs.space.Overrun(c.bytes)", "false",
 		machines("TestACapturedSiblingFillsNoDisk"), "an honest member is allowed",
 	}}
 }

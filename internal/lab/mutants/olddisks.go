@@ -36,7 +36,7 @@ func oldDiskMutants() []mutant {
 		machines("TokensThatWereRefused"), "never come to rest",
 	}, {
 		"fence: a voter signs a round whatever token it names", "internal/protocol/round/tokens.go",
-		"return r.repair.Honours(named)", "return true",
+		"return r.repair.Fence.Honours(named)", "return true",
 		machines("TestAVoteThatOnlyLiarsHoldMakesNoRival"), "each have a quorum",
 	}, {
 		"fence: a voter answers a restarted member while its former token counts", "internal/protocol/repair/fence.go",
@@ -44,7 +44,7 @@ func oldDiskMutants() []mutant {
 		machines("TestAVoterSignsNoEarlierRound"), "a round from before",
 	}, {
 		"fence: a member that restarts keeps its first token", "internal/protocol/recovery/catchup.go",
-		"\t\tc.repair.Fence()\n", "",
+		"\t\tc.repair.Fence.Retire()\n", "",
 		machines("TestAVoterSignsNoEarlierRound"), "a round from before",
 	}, {
 		"fence: tokens are not signed", "internal/protocol/peer/streams.go",
@@ -87,15 +87,15 @@ func oldDiskMutants() []mutant {
 		"words[seat] >= d.term.Roster.Witnesses()", "words[seat] > 0",
 		machines("TestAHostileThirdCannotExcuse"), "and waits for",
 	}, {
-		"an operator's word is passed on to those that start later", "internal/protocol/repair/survey.go",
+		"an operator's word is passed on to those that start later", "internal/protocol/repair/repair.go",
 		"r.env.Now.Sub(r.Told) > m.Waited", "false",
 		machines("TestAnOperatorsWordExcusesNobody"), "completes a drain",
 	}, {
 		"a bare claim to have decided is believed", "internal/protocol/repair/survey.go",
-		" && r.Proved(m)", "",
+		" && ss.hooks.Proved(m)", "",
 		machines("TestLiarsCannotKeepARestartInStore"), "has stopped",
 	}, {
-		"a member that has decided shows nothing for it", "internal/protocol/repair/survey.go",
+		"a member that has decided shows nothing for it", "internal/protocol/repair/repair.go",
 		"if contents.Decided {", "if false {",
 		machines("TestAMemberThatRestartsUnderADecidedKey"), "has not caught up",
 	}, {

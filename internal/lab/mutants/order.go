@@ -23,7 +23,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member copies any rank",
-			"internal/protocol/repair/want.go", "Top == live.Top ||", "Top != live.Top ||",
+			"internal/protocol/repair/evidence.go", "Top == live.Top ||", "Top != live.Top ||",
 			inPackage("protocol/core", "ForgeASendersRank"), "a member has the rank",
 		},
 		{

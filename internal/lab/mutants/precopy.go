@@ -12,8 +12,8 @@ func precopyMutants() []mutant {
 	const precopy, exchange = "internal/protocol/precopy/precopy.go", "internal/protocol/precopy/exchange.go"
 	following := reserves("TestOnlyThe.*Reserves")
 	return []mutant{{
-		"reserves: all follow the mail", "internal/protocol/repair/survey.go",
-		" || !r.follows()", "",
+		"reserves: all follow the mail", "internal/protocol/repair/antientropy.go",
+		" || !a.follows()", "",
 		following, "holds mail: true",
 	}, {
 		"reserves: all copy the snapshot", "internal/protocol/handover/drafter.go",
@@ -65,7 +65,7 @@ func precopyMutants() []mutant {
 		machines("TestJunkBeyondACertifiedClaim"), "takes up no room",
 	}, {
 		"pre-copy: syncs are not throttled", "internal/protocol/repair/want.go",
-		"c.Purpose == Mend && r.book.Throttle.Imposed()", "false",
+		"c.Purpose == Mend && im.book.Throttle.Imposed()", "false",
 		throttling, "a way round the throttle",
 	}, {
 		"pre-copy: coordinators have no shares of their own", "internal/protocol/allowance/throttle.go",
@@ -92,12 +92,12 @@ func precopyMutants() []mutant {
 		"if p.Large && ", "if false && ",
 		pausing, "late: the pause",
 	}, {
-		"pre-copy: a description brings no messages", "internal/protocol/repair/repair.go",
+		"pre-copy: a description brings no messages", "internal/protocol/repair/states.go",
 		"tree.Pieces = append(tree.Pieces, piece)", "",
 		ordinary, "fetches while mail waits",
 	}, {
-		"pre-copy: each round fetches the evidence of forks again", "internal/protocol/repair/want.go",
-		"if r.lacksRivals(w) || ", "if w.needsRivals || ",
+		"pre-copy: each round fetches the evidence of forks again", "internal/protocol/repair/evidence.go",
+		"if ec.lacksRivals(w) || ", "if w.needsRivals || ",
 		machines("TestTheEvidenceOfAForkIsFetchedOnce"), "evidence: true, asks for it: true",
 	}, {
 		"pre-copy: forks weigh nothing", "internal/protocol/round/voter.go",

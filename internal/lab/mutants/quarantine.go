@@ -21,7 +21,7 @@ func quarantineMutants() []mutant {
 		machines("TestMailInDoubtWaitsForItsSource"), "after it has answered, a reader gets",
 	}, {
 		"quarantine: a denial by less than a quorum", "internal/protocol/inbox/disown.go",
-		"all.beyond = append(all.beyond, m.Held.Number-1)", "in.Repair.Disowned(m.Stream, m.Position, m.Held.Number-1)",
+		"all.beyond = append(all.beyond, m.Held.Number-1)", "in.Repair.Quarantine.Disowned(m.Stream, m.Position, m.Held.Number-1)",
 		machines("TestOnlyAQuorumDisownsMail"), "it has dropped the mail",
 	}, {
 		"quarantine: a denial by strangers", "internal/protocol/inbox/disown.go",
@@ -33,7 +33,7 @@ func quarantineMutants() []mutant {
 		machines("TestAMemberInDoubtCallsNothing"), "it votes in doubt",
 	}, {
 		"quarantine: a head that has no certificate", quarantine,
-		" || rest.Head.Number > 0 && !r.fresh(rest, r.env.Now)", "",
+		" || rest.Head.Number > 0 && !q.fresh(rest, q.env.Now)", "",
 		machines("TestAHandoverInTheMidstOfADenial"), "sealed under the same key|in the end",
 	}, {
 		"quarantine: hearsay in the place of witnessed mail", "internal/protocol/repair/orphans.go",
@@ -41,11 +41,11 @@ func quarantineMutants() []mutant {
 		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
 	}, {
 		"quarantine: taking an offer that hearsay covers", "internal/protocol/repair/want.go",
-		"case c.Stale && r.lacksMail(w) && ", "case false && ",
+		"case c.Stale && im.lacksMail(w) && ", "case false && ",
 		machines("TestHearsayTakesThePlaceOfNoMail"), "members hold the mail",
 	}, {
 		"quarantine: a sync that brings back what was disowned meanwhile", "internal/protocol/repair/disputes.go",
-		"case c.Purpose == Adopt || !r.inDoubt", "case c.Purpose != CatchUp || !r.inDoubt",
+		"case c.Purpose == Adopt || !im.inDoubt", "case c.Purpose != CatchUp || !im.inDoubt",
 		machines("TestMailThatIsDisownedDuringASync"), "takes the forged mail for certified",
 	}, {
 		"orphans: never handed back to a source that has forgotten them", "internal/protocol/inbox/disown.go",
@@ -73,7 +73,7 @@ func quarantineMutants() []mutant {
 		machines("TestNoThirdHasMailGivenUp"), "0 members hold the mail",
 	}, {
 		"orphans: dropping what no source can certify", "internal/protocol/repair/orphans.go",
-		"r.ledger.Bodies.Keep(record)", "",
+		"o.ledger.Bodies.Keep(record)", "",
 		machines("TestMailThatNoSourceCanCertify"), "a salvage at the holder reads 0",
 	}}
 }

@@ -8,7 +8,7 @@ func stuckBugs() []mutant {
 		inPackage("protocol/stream", "NoMoreThanItsRecord"), "cannot be read",
 	}, {
 		"copying an overfull outbox", "internal/protocol/repair/want.go",
-		"r.overfull(w.to, 0)", "false",
+		"im.arbiter.overfull(w.to, 0)", "false",
 		inPackage("protocol/core", "CopiesNoOverfullOutbox"), "it has copied",
 	}, {
 		"offering one branch under another's certificate", "internal/protocol/outbox/offer.go",
@@ -77,11 +77,11 @@ func acceptanceBugs() []mutant {
 		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "no certificate",
 	}, {
 		"kept: copying a mark with a forged certificate", "internal/protocol/repair/certified.go",
-		" || r.atlas.Admits(a) != nil", "",
+		" || ec.atlas.Admits(a) != nil", "",
 		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "a forged certificate",
 	}, {
 		"kept: copying a mark that is not on its chain", "internal/protocol/repair/want.go",
-		"if r.ledger.Records.Strays(w.to) {", "if false {",
+		"if im.ledger.Records.Strays(w.to) {", "if false {",
 		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
 		"kept: certifying it again only with what has been added", "internal/protocol/outbox/offer.go",

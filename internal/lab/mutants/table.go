@@ -69,8 +69,8 @@ func tableMutants() []mutant {
 		"key, err := t.Admit(ref)\n\tif err != nil || !key.Live(t.net, now) {\n\t\treturn false", "key, err := t.Admit(ref)\n\tif err != nil || !key.Live(t.net, now) {\n\t\treturn err == nil",
 		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
 	}, {
-		"a restarted member that takes all that the table admits", "internal/protocol/repair/want.go",
-		"!r.atlas.Table.Fresh(evidence.Key, r.env.Now)", "false",
+		"a restarted member that takes all that the table admits", "internal/protocol/repair/evidence.go",
+		"!ec.atlas.Table.Fresh(evidence.Key, ec.env.Now)", "false",
 		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
 	}, {
 		"a background sync that takes a new branch from an expired key of the table", "internal/protocol/table/admit.go",
@@ -82,11 +82,11 @@ func tableMutants() []mutant {
 		nodes("TestAMemberVotesOnlyForAState"), "the table is left out",
 	}, {
 		"a closing state whose table needs no evidence", "internal/protocol/repair/table.go",
-		"	case r.lacksKey(w):", "case r.lacksKey(w) && c.trusted():",
+		"\tcase im.lacksKey(w):", "case im.lacksKey(w) && c.trusted():",
 		nodes("TestAMemberVotesOnlyForAState"), "on a third's word",
 	}, {
-		"a table that takes a sibling's entries in a merge", "internal/protocol/repair/repair.go",
-		"	return r.trees.Graft(state, yielded, stream.Range(sibling))", "return r.trees.Graft(state, yielded, merkle.Everything)",
+		"a table that takes a sibling's entries in a merge", "internal/protocol/repair/states.go",
+		"\treturn s.trees.Graft(state, yielded, stream.Range(sibling))", "return s.trees.Graft(state, yielded, merkle.Everything)",
 		nodes("TestASectionTakesNoKeyFromTheSibling"), "--- FAIL",
 	}, {
 		"a table that is never refreshed", "internal/protocol/trust/trust.go",

@@ -6,7 +6,7 @@
 //     and once the outboxes have gone they attest it (answer.go).
 //  4. Such an inbox is due once every certificate that its stream can have had has expired.
 //
-// A mark changes nothing by itself. The next handover takes the due boxes out: see repair.Prune.
+// A mark changes nothing by itself. The next handover takes the due boxes out: see repair.States.Prune.
 //
 // Nothing is retried. What is lost, or is over a limit, is met again by the sweep under the next key. Under each key
 // one member runs all the rounds, one at a time. model/closing_test.go searches the rules.

@@ -145,7 +145,7 @@ func (s *supervisor) restart(now time.Time) {
 	if err != nil {
 		panic(err) // the store is our own, and was in use a moment ago
 	}
-	n.repair.Fence() // it has lost its tokens all the same
+	n.repair.Fence.Retire() // it has lost its tokens all the same
 	s.node, n.env.Counters = n, old.Counters
 	for _, id := range slices.Sorted(maps.Keys(s.calls)) {
 		n.env.Refuse(id, mail.ErrUnavailable)

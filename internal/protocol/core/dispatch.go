@@ -86,7 +86,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		}
 	case *peer.Contents:
 		n.membership.Shown(m.Mark)
-		n.repair.Contents(from, m)
+		n.repair.Surveys.Contents(from, m)
 	case *peer.Marked:
 		n.membership.Marked(from, m)
 	case *peer.Padded:
@@ -98,7 +98,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Fetch:
 		n.repair.Fetch(from, m)
 	case *peer.Fetched:
-		n.repair.Fetched(from, m)
+		n.repair.Copies.Fetched(from, m)
 
 	case *peer.Hello:
 		n.trust.Hello(from, m)

@@ -13,7 +13,7 @@ func Suspect(m Machine, name mail.Stream) { m.(*supervisor).node.ledger.Suspect(
 // Token returns a key's roster, if it is a machine's own, and the token that the machine would tell any fellow that proposed to it.
 func Token(m Machine, key chain.Ref) (quorum.Roster, peer.Token) {
 	if s, ok := m.(*supervisor); ok && s.node.atlas.Own().Ref == key {
-		return s.node.atlas.Own().Roster, s.node.repair.Token()
+		return s.node.atlas.Own().Roster, s.node.repair.Fence.Token()
 	}
 	return nil, peer.Token{}
 }

@@ -118,7 +118,7 @@ func (g *Giver) creditors() (owed []creditor) {
 			_, taken := g.answers[head.Ref].agreed(head.Roster)
 			seated := g.atlas.Settled() && head.Ref == g.atlas.Own().Ref && head.Roster.Has(g.env.Self.Key)
 			done := met[head.Ref] || taken || seated
-			if !done && head.Generation > sat.Generation && g.repair.Owes(g.remainders[sat], head.Prefix) {
+			if !done && head.Generation > sat.Generation && g.repair.Orphans.Owes(g.remainders[sat], head.Prefix) {
 				owed = append(owed, creditor{head, sat})
 			}
 			met[head.Ref] = true
@@ -145,7 +145,7 @@ func (g *Giver) NoteClosing(t *term.Term, closing quorum.Hash, covered bool) {
 	case covered:
 		g.remainders[t.Ref] = new(repair.Remainder)
 	case t.Phase == term.Sealed:
-		g.remainders[t.Ref] = g.repair.Remainder(*g.standing.Frozen, closing, t.Prefix)
+		g.remainders[t.Ref] = g.repair.Orphans.Remainder(*g.standing.Frozen, closing, t.Prefix)
 	}
 }
 
@@ -168,7 +168,7 @@ func (g *Giver) Offer() (owing bool) {
 		if len(members) > 0 && !a.offers.Due(g.env.Now, g.env.Timeout(), tick) {
 			continue
 		}
-		if root, err := g.repair.Estate(g.remainders[head.sat], head.Prefix); err == nil {
+		if root, err := g.repair.Orphans.Owed(g.remainders[head.sat], head.Prefix); err == nil {
 			g.env.SendAll(members, &peer.Bequest{Sat: head.sat, Heir: head.Ref, Root: root})
 		}
 		if g.env.Now.Sub(listed) > tick && g.env.Now.Sub(g.located) > tick { // the section is no neighbour
@@ -197,7 +197,7 @@ func (g *Giver) Taken(from quorum.PublicKey, answer *peer.Bequest) (ended bool) 
 	seat := head.Roster.Seat(from)
 	a.takers, a.left[seat] = a.takers.With(seat), answer.Left
 	if left, taken := a.agreed(head.Roster); taken {
-		g.repair.Bequeathed(head.Prefix, left)
+		g.repair.Orphans.HandedOff(head.Prefix, left)
 	}
 	return !g.Owes()
 }

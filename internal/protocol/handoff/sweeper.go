@@ -104,7 +104,7 @@ func (s *Sweeper) dropForeign() bool {
 // sweep deletes a batch of old versions of the state, and reports whether there is no more to do for now.
 // It spares the root of the section's key, from which a member may yet start, and those of keys yet to take over.
 func (s *Sweeper) sweep() bool {
-	pressed := s.repair.DiskFull() && s.env.Now.Sub(s.swept) >= sweepFullEvery
+	pressed := s.repair.States.DiskFull() && s.env.Now.Sub(s.swept) >= sweepFullEvery
 	due := s.due
 	if s.env.Loaded() {
 		due = due.Add(sweepDeferral)

@@ -63,7 +63,7 @@ func (k *Taker) Offered(from quorum.PublicKey, offer *peer.Bequest) {
 		useful := o.copy.Running() || o.copy.HasTheMail() && o.copy.Root == offer.Root && len(o.copy.Left()) == 0
 		over := k.env.Now.Sub(o.since) > term.Tick(k.env) && (crowded || same(o) && !useful)
 		if over {
-			k.repair.Stop(o.copy)
+			k.repair.Copies.Stop(o.copy)
 		}
 		return over
 	})
@@ -72,7 +72,7 @@ func (k *Taker) Offered(from quorum.PublicKey, offer *peer.Bequest) {
 		return
 	}
 	if i < 0 {
-		c := k.repair.Start(&repair.Copy{
+		c := k.repair.Copies.Start(&repair.Copy{
 			Purpose: repair.Mend, Stale: true, Background: true,
 			Root: offer.Root, Scope: t.Prefix, Sources: []chain.Contact{{Key: from}},
 		})

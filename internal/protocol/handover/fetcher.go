@@ -33,14 +33,14 @@ func (f *fetcher) charge(member quorum.PublicKey, cost int) (affordable bool) {
 // expand stores a tree that a member has described.
 func (f *fetcher) expand(member quorum.PublicKey, tree *peer.Tree) {
 	if affordable := f.charge(member, len(tree.Changes)); affordable {
-		f.repair.Expand(tree)
+		f.repair.Copies.Expand(tree)
 	}
 }
 
 // start starts a copy of the section's state from one member.
 func (f *fetcher) start(member quorum.PublicKey, c *repair.Copy) *repair.Copy {
 	c.Scope, c.Sources = f.term.Prefix, []chain.Contact{{Key: member}}
-	return f.repair.Start(c)
+	return f.repair.Copies.Start(c)
 }
 
-func (f *fetcher) stop(c *repair.Copy) { f.repair.Stop(c) }
+func (f *fetcher) stop(c *repair.Copy) { f.repair.Copies.Stop(c) }

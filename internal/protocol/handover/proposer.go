@@ -87,7 +87,7 @@ func (p *proposer) stop() {
 // takeSnapshot starts a turn, or gives the present turn its final snapshot.
 func (p *proposer) takeSnapshot() {
 	t := p.term
-	snapshot, err := p.repair.Commit(t.Prefix)
+	snapshot, err := p.repair.States.Commit(t.Prefix)
 	if err != nil {
 		return
 	}
@@ -97,7 +97,7 @@ func (p *proposer) takeSnapshot() {
 	} else {
 		p.turn = &turn{readiness: readiness{since: p.env.Now}, commitments: map[quorum.PublicKey]*quorum.Commitment{}}
 	}
-	described := p.repair.Describe(snapshot, base, limit)
+	described := p.repair.States.Describe(snapshot, base, limit)
 	p.turn.prepare = &peer.Prepare{Key: t.Ref, Snapshot: described, Final: p.book.Throttle.Imposed()}
 	p.askAfresh()
 }
@@ -220,8 +220,8 @@ func (p *proposer) propose() {
 	}
 	value.Plan = p.linker.plan(&value, u.commitments)
 	snapshot := u.prepare.Snapshot.Root
-	preview := &peer.Preview{Key: t.Ref, State: p.repair.Furnish(value.State, snapshot)}
-	preview.Large = p.repair.Weigh(value.State, snapshot, allowance.Window) > allowance.Window
+	preview := &peer.Preview{Key: t.Ref, State: p.repair.States.Furnish(value.State, snapshot)}
+	preview.Large = p.repair.States.Weigh(value.State, snapshot, allowance.Window) > allowance.Window
 	seatable, _ := p.drafter.seatable()
 	p.env.PromiseAll(seatable, preview) // as a promise, so that it goes just ahead of the proposal
 	p.stop()

@@ -101,7 +101,7 @@ func (r *reports) weigh() {
 			continue
 		}
 		h.weight, h.weighed = h.copy.Weight(), true
-		if r.repair.Overfills(h.State, *r.standing.Frozen) {
+		if r.repair.States.Overfills(h.State, *r.standing.Frozen) {
 			h.weight += overfilling
 		}
 	}
@@ -134,7 +134,7 @@ func (r *reports) settle(weight int64, patient bool) (settled bool) {
 	}
 	r.settled = true
 	for _, c := range running {
-		r.repair.Stop(c)
+		r.repair.Copies.Stop(c)
 	}
 	return true
 }
@@ -147,10 +147,10 @@ func (r *reports) unite(p *successor.Proposal, givenUp int) (ready bool, err err
 	for i, report := range p.Reports {
 		states[i] = report.State
 	}
-	if p.State, err = r.repair.Union(*r.standing.Frozen, states); err != nil {
+	if p.State, err = r.repair.States.Union(*r.standing.Frozen, states); err != nil {
 		return false, err
 	}
-	contested, err := r.repair.Contested(p.State, states)
+	contested, err := r.repair.Arbiter.Contested(p.State, states)
 	switch {
 	case err != nil:
 		return false, err
@@ -159,11 +159,11 @@ func (r *reports) unite(p *successor.Proposal, givenUp int) (ready bool, err err
 		r.startAgain()
 		return false, nil
 	default:
-		if p.State, ready, err = r.repair.Spare(p.State, contested, states, givenUp); !ready {
+		if p.State, ready, err = r.repair.Arbiter.Spare(p.State, contested, states, givenUp); !ready {
 			return false, err
 		}
 	}
-	p.State, err = r.repair.Quarantine(p.State, states)
+	p.State, err = r.repair.Arbiter.Quarantine(p.State, states)
 	return err == nil, err
 }
 
@@ -172,7 +172,7 @@ func (r *reports) startAgain() {
 	r.env.Log.Warn("evidence under an expired key would destroy mail, so the handover waits for enough reports "+
 		"to do without it; see `lanternet status`", "key", r.term.Ref)
 	for _, c := range r.running() {
-		r.repair.Stop(c)
+		r.repair.Copies.Stop(c)
 	}
 	r.stop()
 	r.bySeat, r.settled, r.thorough = [quorum.MaxSeats]*heardReport{}, false, true

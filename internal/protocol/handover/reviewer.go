@@ -121,7 +121,7 @@ func (r *reviewer) examineState(value quorum.Hash, p *successor.Proposal) bool {
 	leader, frozen := t.Leader().Key, *r.standing.Frozen
 	if x.value != value {
 		for _, c := range append(x.reports, x.state, x.own) {
-			r.repair.Stop(c)
+			r.repair.Copies.Stop(c)
 		}
 		*x = examination{value: value}
 		x.state = r.fetcher.start(leader, &repair.Copy{Purpose: repair.Proposal, Root: p.State, From: frozen})
@@ -133,7 +133,7 @@ func (r *reviewer) examineState(value quorum.Hash, p *successor.Proposal) bool {
 		roots, err := r.roots(p)
 		x.refused = err != nil || roots != p.Roots
 		x.own = r.fetcher.start(leader, &repair.Copy{Purpose: repair.Cover, Root: frozen, From: p.State})
-		x.overfills = r.repair.Overfills(p.State, frozen)
+		x.overfills = r.repair.States.Overfills(p.State, frozen)
 	}
 	// One member can report all that the others have turned away.
 	// So a state that does not fit waits until an honest leader has had a turn.
@@ -152,8 +152,8 @@ func (r *reviewer) examineState(value quorum.Hash, p *successor.Proposal) bool {
 	}
 	incomplete := func(c *repair.Copy) bool { return !c.Complete() }
 	compared := !x.refused && !slices.ContainsFunc(x.reports, incomplete)
-	witnessed := compared && r.repair.Witnessed(x.state, x.reports)
-	return witnessed && (x.own.Complete() || r.repair.Satisfies(x.reports, r.givenUp(p)))
+	witnessed := compared && r.repair.Arbiter.Witnessed(x.state, x.reports)
+	return witnessed && (x.own.Complete() || r.repair.Arbiter.Satisfies(x.reports, r.givenUp(p)))
 }
 
 // covered reports whether the member has found that a closing state covers its own.
@@ -177,21 +177,21 @@ func (r *reviewer) givenUp(p *successor.Proposal) (count int) {
 // roots returns the states with which a proposal's keys start. They follow from the closing state.
 func (r *reviewer) roots(p *successor.Proposal) (roots [2]quorum.Hash, err error) {
 	prefix := r.term.Prefix
-	state, err := r.repair.Prune(p.State, prefix, p.Birth)
+	state, err := r.repair.States.Prune(p.State, prefix, p.Birth)
 	if err != nil {
 		return roots, err
 	}
 	switch p.Kind {
 	case chain.Split:
 		for side := 0; side < 2 && err == nil; side++ {
-			roots[side], err = r.repair.Select(state, prefix.Child(side))
+			roots[side], err = r.repair.States.Select(state, prefix.Child(side))
 		}
 	case chain.Absorb:
 		yielded, ok := r.merge.MirrorRoot()
 		if !ok {
 			panic("an absorption has passed its checks without the sibling's state")
 		}
-		roots[0], err = r.repair.Absorb(state, yielded, prefix.Sibling(), p.Birth)
+		roots[0], err = r.repair.States.Absorb(state, yielded, prefix.Sibling(), p.Birth)
 	default:
 		roots[0] = state
 	}

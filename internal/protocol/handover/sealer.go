@@ -78,7 +78,7 @@ func (s *sealer) seal() (sealed bool) {
 		return false
 	}
 	s.atlas.Seal()
-	frozen, err := s.repair.Commit(t.Prefix)
+	frozen, err := s.repair.States.Commit(t.Prefix)
 	if err != nil {
 		return false
 	}
@@ -100,7 +100,7 @@ func (s *sealer) seal() (sealed bool) {
 func (s *sealer) report() *peer.Report {
 	if s.signed == nil || s.signed.State.Base != s.snapshot {
 		frozen := *s.standing.Frozen
-		s.signed = &peer.Report{Key: s.term.Ref, State: s.repair.Furnish(frozen, s.snapshot)}
+		s.signed = &peer.Report{Key: s.term.Ref, State: s.repair.States.Furnish(frozen, s.snapshot)}
 		s.signed.Signature = s.env.Sign(peer.ReportDigest(s.env.Net, s.term.Ref.ID, frozen))
 	}
 	return s.signed

@@ -29,7 +29,7 @@ type denials struct {
 // question asks a stream's source to confirm or deny a position. The caller comes again if it does neither.
 func (in *Inbox) question(stream mail.Stream, position mail.Position) {
 	if in.closed[stream] {
-		in.Repair.Abandoned(stream, position, 0)
+		in.Repair.Orphans.Abandoned(stream, position, 0)
 		return
 	}
 	in.reclaim(stream, position)
@@ -72,7 +72,7 @@ func (in *Inbox) noteClosed(all *denials, roster quorum.Roster, m *peer.Disowned
 	if m.Closed {
 		all.closed++
 	}
-	if all.closed >= roster.Witnesses() && !in.Repair.Orphan(m.Stream).Empty() {
+	if all.closed >= roster.Witnesses() && !in.Repair.Orphans.OfStream(m.Stream).Empty() {
 		in.closed[m.Stream] = true
 	}
 }
@@ -93,7 +93,7 @@ func (in *Inbox) noteRival(all *denials, roster quorum.Roster, m *peer.Disowned)
 	}
 	all.beyond = append(all.beyond, m.Held.Number-1)
 	if slices.Sort(all.beyond); len(all.beyond) >= roster.Quorum() {
-		in.Repair.Disowned(m.Stream, m.Position, all.beyond[roster.Quorum()-1])
+		in.Repair.Quarantine.Disowned(m.Stream, m.Position, all.beyond[roster.Quorum()-1])
 	}
 }
 
@@ -118,7 +118,7 @@ func (in *Inbox) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) 
 			in.reclaim(m.Stream, held)
 		}
 	}
-	in.Repair.Abandoned(m.Stream, m.Position, part)
+	in.Repair.Orphans.Abandoned(m.Stream, m.Position, part)
 }
 
 // Old disks can make a source forget mail that it has certified. It can then neither confirm nor deny that, and no inbox may believe the old
@@ -128,7 +128,7 @@ func (in *Inbox) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) 
 
 // handBack gives one of a source's members the next few messages that the node has set aside, if they follow what the source holds.
 func (in *Inbox) handBack(stream mail.Stream, held mail.Position) {
-	orphan := in.Repair.Orphan(stream)
+	orphan := in.Repair.Orphans.OfStream(stream)
 	members, _ := in.Trust.Members(stream.Owner(mail.Outbox))
 	if held.Number >= orphan.Head.Number || !in.Ledger.Records.Passes(orphan, held) || len(members) == 0 {
 		return

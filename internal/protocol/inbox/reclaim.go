@@ -55,8 +55,8 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 			in.takeReleased(a)
 			return
 		}
-		in.Repair.Reclaimed(a)
-		if in.Repair.AwaitsReceipt(a.Stream) {
+		in.Repair.Orphans.Reclaimed(a)
+		if in.Repair.Orphans.AwaitsReceipt(a.Stream) {
 			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)
 		}
 	})
@@ -64,12 +64,12 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 
 // Receipted takes the receipt for mail that this node had set aside when it left the recipient's section.
 func (in *Inbox) Receipted(from quorum.PublicKey, receipt *mail.Attestation) {
-	if !in.Repair.AwaitsReceipt(receipt.Stream) {
+	if !in.Repair.Orphans.AwaitsReceipt(receipt.Stream) {
 		return
 	}
 	in.Trust.Await(receipt.Key, in.Prover(receipt.Key, from), func() {
 		if in.Atlas.Attested(receipt) == nil {
-			in.Repair.Receipted(receipt)
+			in.Repair.Orphans.Receipted(receipt)
 		}
 	})
 }

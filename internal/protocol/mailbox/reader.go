@@ -111,7 +111,7 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 	}
 	r.seen = slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
 	if r.salvage {
-		r.orphans = mb.Repair.Orphans(recipient)
+		r.orphans = mb.Repair.Orphans.OfRecipient(recipient)
 		mb.Env.Charge(r.host, time.Duration(len(r.orphans))*listWork)
 		r.orphans = mb.beyondInboxes(r.orphans)
 	}

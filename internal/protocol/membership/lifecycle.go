@@ -108,7 +108,7 @@ func (m *Membership) startAdoption() {
 	if t.Distant {
 		c.Purpose = repair.AdoptTable
 	}
-	t.Phase, m.adoption = term.Adopting, m.repair.Start(c)
+	t.Phase, m.adoption = term.Adopting, m.repair.Copies.Start(c)
 }
 
 // catchUp takes a node that is listed through the phases before it serves.
@@ -198,7 +198,7 @@ func (m *Membership) takeSeat() {
 			m.atlas.Seal() // the key has been decided or is being closed, and the seal may be what it has forgotten
 		}
 	}
-	m.repair.Announce()
+	m.repair.Fence.Announce()
 	m.Handover.Activate()
 	m.env.Log.Debug("activated", "key", t.Ref, "took", m.env.Now.Sub(t.Began))
 	// Those who left wait to hear this before they go, so it must be true after a crash too.

@@ -52,7 +52,7 @@ func restart(t *testing.T, count int) ([]*termtest.Node, []*membership.Membershi
 					n.Repair.Compare(from.Key, question)
 				}
 				for _, answer := range termtest.To[*peer.Contents](sent[i], n.Key) {
-					n.Repair.Contents(from.Key, answer)
+					n.Repair.Surveys.Contents(from.Key, answer)
 				}
 			}
 		}

@@ -39,7 +39,7 @@ func (m *Membership) ApproachSeat(snapshot *peer.Tree) {
 	adoption := m.adoption
 	if t.Distant {
 		m.setDistant(false)
-		m.repair.Stop(adoption)
+		m.repair.Copies.Stop(adoption)
 		m.startAdoption()
 		adoption = m.adoption
 		m.catchUp() // which may begin another term

@@ -149,11 +149,11 @@ func (m *Merge) updateMirror() {
 	if name == m.mirroring {
 		return
 	}
-	m.repair.Stop(m.mirror)
+	m.repair.Copies.Stop(m.mirror)
 	// This section's members are asked as readily, since the sibling may die when only some of them have its state.
 	sources := slices.Concat(t.Sources(*sibling), t.Sources(t.Section))
 	m.env.Rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	m.mirroring, m.mirror = name, m.repair.Start(&repair.Copy{
+	m.mirroring, m.mirror = name, m.repair.Copies.Start(&repair.Copy{
 		Purpose: repair.Mirror, Root: root, Scope: sibling.Prefix, Sources: sources,
 		Background: name == sibling.Ref.ID || !t.Member, // the sibling's mail waits once it has yielded
 	})

@@ -72,7 +72,7 @@ func (p *Precopy) begin() {
 }
 
 func (p *Precopy) offer() {
-	root, err := p.repair.Commit(p.section.Prefix)
+	root, err := p.repair.States.Commit(p.section.Prefix)
 	if err != nil {
 		return
 	}
@@ -128,7 +128,7 @@ func (p *Precopy) account(seat int, f *member) bool {
 		p.earned += gain
 	}
 	if f.total > p.book.Most(len(p.members)-p.section.Roster.Quorum()) {
-		p.repair.Stop(c) // no honest member can have been given so much
+		p.repair.Copies.Stop(c) // no honest member can have been given so much
 	}
 	if c.Running() {
 		return true
@@ -162,10 +162,10 @@ func (p *Precopy) start(seat int, f *member) bool {
 		f.joined, f.aside = c.Root, 0
 	} else {
 		f.tried, f.offers = c.Root, f.offers+1
-		c.From, _ = p.repair.Commit(p.section.Prefix) // if the disk has failed, the node is about to stop
+		c.From, _ = p.repair.States.Commit(p.section.Prefix) // if the disk has failed, the node is about to stop
 	}
 	c.Scope, c.Sources = p.section.Prefix, append(c.Sources, p.section.Members[seat].Contact)
-	f.copy, f.counted, f.crawls = p.repair.Start(c), 0, false
+	f.copy, f.counted, f.crawls = p.repair.Copies.Start(c), 0, false
 	return true
 }
 

@@ -142,7 +142,7 @@ func (p *Precopy) halt() {
 	p.phase = stopped
 	p.env.Stop(&p.timer)
 	for i := range p.members {
-		p.repair.Stop(p.members[i].copy)
+		p.repair.Copies.Stop(p.members[i].copy)
 	}
 }
 
@@ -324,11 +324,11 @@ func (p *Precopy) openIf(inSync func(*member) bool) {
 
 // excess weighs what this member holds beyond a tree, or returns more than a limit.
 func (p *Precopy) excess(base quorum.Hash, limit int64) int64 {
-	own, err := p.repair.Commit(p.section.Prefix)
+	own, err := p.repair.States.Commit(p.section.Prefix)
 	if err != nil {
 		return limit + 1
 	}
-	return p.repair.Weigh(own, base, limit)
+	return p.repair.States.Weigh(own, base, limit)
 }
 
 func (p *Precopy) count(match func(*member) bool) (n int) {

@@ -34,9 +34,9 @@ func (c *CatchUp) start() {
 	}
 	restarted := t.Member && !d.fresh
 	if restarted {
-		c.repair.Fence()
+		c.repair.Fence.Retire()
 	}
-	c.survey = c.repair.Canvass(need, restarted, func(s *repair.Survey) bool {
+	c.survey = c.repair.Surveys.CatchUp(need, restarted, func(s *repair.Survey) bool {
 		own := peer.Condition{Unsure: !d.fresh, Forgot: d.standing.RolledBack}
 		return !c.quorumMayHide(s, own, func(peer.Condition) bool { return false })
 	})

@@ -44,7 +44,7 @@ func (r *Rollback) Start() {
 		r.env.Log.Warn("this node's disk was an old or an empty one, " +
 			"so it signs no mail until its section has a new key")
 	}
-	r.survey = r.repair.Canvass(0, false, func(*repair.Survey) bool {
+	r.survey = r.repair.Surveys.CatchUp(0, false, func(*repair.Survey) bool {
 		return r.told(stopped) == r.disk.others() || !t.Member && r.standing.Newest == t.Ref
 	})
 }
@@ -105,7 +105,7 @@ func (r *Rollback) PrepareToSeal() bool {
 	}
 	if !r.sealing {
 		r.sealing = true
-		r.repair.Hasten(r.survey)
+		r.repair.Surveys.Hasten(r.survey)
 	}
 	return false
 }

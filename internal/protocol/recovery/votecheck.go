@@ -44,7 +44,7 @@ func (v *VoteCheck) begin() { v.survey, v.unsure, v.probed = nil, 0, time.Time{}
 
 // start goes on with the survey by which the member has caught up.
 func (v *VoteCheck) start(caughtUp *repair.Survey) {
-	v.survey = v.repair.Follow(caughtUp)
+	v.survey = v.repair.Surveys.Follow(caughtUp)
 	v.tryToEnd()
 }
 
@@ -76,7 +76,7 @@ func (v *VoteCheck) tryToEnd() bool {
 	if (v.consulted() &^ quiet).Len() > v.term.Roster.Spare() {
 		return false
 	}
-	v.repair.StopSurvey(v.survey)
+	v.repair.Surveys.Stop(v.survey)
 	v.survey = nil
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/space"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/quorum"
@@ -38,7 +39,8 @@ type Purpose uint8
 const (
 	// Mend joins to the ledger whatever it can, and skips the rest. No promise rests on it.
 	Mend Purpose = iota
-	// Precopy is Mend beyond the members' allowances and the throttle, for a tree that is bound for the closing state anyway.
+	// Precopy is Mend beyond the members' allowances and the throttle, for a tree that is bound for the closing state
+	// anyway.
 	Precopy
 	// CatchUp joins all of the tree to the ledger.
 	CatchUp
@@ -48,7 +50,8 @@ const (
 	Proposal
 	// Cover only finds out whether From covers the tree.
 	Cover
-	// Adopt makes the ledger start again from a root that a link names. What it has beyond that stays if it is still evidence.
+	// Adopt makes the ledger start again from a root that a link names. What it has beyond that stays if it is still
+	// evidence.
 	Adopt
 	// Mirror makes the ledger, under a sibling's prefix, exactly what that sibling's link names.
 	Mirror
@@ -77,9 +80,11 @@ type Copy struct {
 	Scope address.Prefix
 	// Sources are asked in turn. A tree that needs evidence has just one, and fails if that one cannot deliver.
 	Sources []chain.Contact
-	// Stale says that the tree has grown from an earlier root, so the table may have to take its evidence's keys again, or the sources to certify its mail again.
+	// Stale says that the tree has grown from an earlier root, so the table may have to take its evidence's keys again,
+	// or the sources to certify its mail again.
 	Stale bool
-	// Thorough has a Report store all the records that differ, and a Cover note those that it does not cover, so that they can be weighed (scales.go).
+	// Thorough has a Report store all the records that differ, and a Cover note those that it does not cover, so that
+	// they can be weighed (scales.go).
 	Thorough bool
 	// Background says that no mail waits for the copy. While the node is strained, it rests after each answer.
 	Background bool
@@ -128,7 +133,8 @@ func (c *Copy) Failed() bool { return c != nil && c.state == failed }
 // Whole reports whether a copy, which may be nil, has ended well and has skipped nothing.
 func (c *Copy) Whole() bool { return c.Complete() && c.skipped == 0 }
 
-// HasTheMail reports whether a copy, which may be nil, has ended well and has skipped no unread mail but that which it has Left.
+// HasTheMail reports whether a copy, which may be nil, has ended well and has skipped no unread mail but that which it
+// has Left.
 func (c *Copy) HasTheMail() bool { return c.Complete() && !c.spurned }
 
 // Left returns, in order, the inboxes with mail that their sources can never certify again.
@@ -170,16 +176,37 @@ func (c *Copy) skips(w *want, reason error) bool {
 
 var errUndelivered = errors.New("the source does not deliver its tree")
 
+// Copies runs a node's copies.
+type Copies struct {
+	*view
+	space      *space.Accounts
+	states     *States
+	importer   *importer
+	disputes   *disputeLog
+	quarantine *Quarantine
+
+	running   []*Copy
+	furnished peer.Tree // the last that was expanded
+}
+
+// reset stops them all.
+func (cs *Copies) reset() {
+	cs.furnished = peer.Tree{}
+	for len(cs.running) > 0 {
+		cs.Stop(cs.running[0])
+	}
+}
+
 // Start begins a copy, which ends at once if nothing need be fetched.
-func (r *Repair) Start(c *Copy) *Copy {
+func (cs *Copies) Start(c *Copy) *Copy {
 	var err error
 	if c.Stale {
-		c.From = r.atlas.Own().Root // the ledger covers it, and it is nearer to a tree from before
+		c.From = cs.atlas.Own().Root // the ledger covers it, and it is nearer to a tree from before
 	} else if c.trusted() || c.joins() || c.Purpose == Scan {
-		c.From, err = r.Commit(c.Scope)
+		c.From, err = cs.states.Commit(c.Scope)
 	}
-	if pieces := r.furnished.Pieces; len(pieces) > 0 && r.furnished.Root == c.Root {
-		c.given, r.furnished = map[stream.Slot]*peer.Piece{}, peer.Tree{}
+	if pieces := cs.furnished.Pieces; len(pieces) > 0 && cs.furnished.Root == c.Root {
+		c.given, cs.furnished = map[stream.Slot]*peer.Piece{}, peer.Tree{}
 		for i := range pieces {
 			c.given[pieces[i].Slot] = &pieces[i]
 		}
@@ -191,95 +218,96 @@ func (r *Repair) Start(c *Copy) *Copy {
 	case AdoptTable:
 		within = table.Range
 	case Adopt:
-		r.ledger.Closure.AwaitHorizon(r.atlas.Own().Birth)
+		cs.ledger.Closure.AwaitHorizon(cs.atlas.Own().Birth)
 	default:
 	}
-	c.bytes = r.ledger.Totals.Bytes()
-	c.session, c.patience, c.owed, c.disputes = r.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}
-	c.walk, r.copies = r.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(r.copies, c)
+	c.bytes = cs.ledger.Totals.Bytes()
+	c.session, c.patience, c.owed, c.disputes = cs.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}
+	c.walk, cs.running = cs.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(cs.running, c)
 	c.walk.SkipAbsent = c.Stale
 	if err != nil {
-		r.fail(c, err)
+		cs.fail(c, err)
 	}
-	r.advance(c)
+	cs.advance(c)
 	return c
 }
 
 // Stop abandons a copy, which may be nil. What it has fetched stays until a sweep, and shortens the next.
-func (r *Repair) Stop(c *Copy) { r.end(c, failed) }
+func (cs *Copies) Stop(c *Copy) { cs.end(c, failed) }
 
-func (r *Repair) end(c *Copy, state state) {
+func (cs *Copies) end(c *Copy, state state) {
 	if c == nil || c.state != running {
 		return
 	}
-	r.env.Stop(&c.timer)
-	c.state, c.walk, c.wants, c.given, r.ended = state, nil, nil, nil, true
-	r.copies = slices.DeleteFunc(r.copies, func(other *Copy) bool { return other == c })
+	cs.env.Stop(&c.timer)
+	c.state, c.walk, c.wants, c.given, cs.ended = state, nil, nil, nil, true
+	cs.running = slices.DeleteFunc(cs.running, func(other *Copy) bool { return other == c })
 }
 
-func (r *Repair) fail(c *Copy, err error) {
-	r.env.Log.Debug("a copy failed", "purpose", c.Purpose, "root", c.Root, "err", err)
-	r.end(c, failed)
+func (cs *Copies) fail(c *Copy, err error) {
+	cs.env.Log.Debug("a copy failed", "purpose", c.Purpose, "root", c.Root, "err", err)
+	cs.end(c, failed)
 }
 
 // advance does all that a copy can do with what is on the disk, and asks for the rest.
-func (r *Repair) advance(c *Copy) {
+func (cs *Copies) advance(c *Copy) {
 	if c.state != running {
 		return
 	}
-	if !c.trusted() && !r.based() {
-		r.Stop(c)
+	if !c.trusted() && !cs.based() {
+		cs.Stop(c)
 		return
 	}
 	c.walk.Resume()
 	pending := c.wants
 	c.wants = nil
-	more, err := r.take(c, pending)
+	more, err := cs.take(c, pending)
 	switch {
 	case err != nil:
-		r.fail(c, err)
+		cs.fail(c, err)
 	case c.walk.Ended() && len(c.wants) == 0:
-		r.finish(c)
+		cs.finish(c)
 	case c.waiting:
 	case more:
-		r.env.Set(&c.timer, moment, func() { r.advance(c) })
+		cs.env.Set(&c.timer, moment, func() { cs.advance(c) })
 	case c.rest > 0:
-		r.env.Set(&c.timer, c.rest, func() { r.advance(c) })
+		cs.env.Set(&c.timer, c.rest, func() { cs.advance(c) })
 		c.yielded, c.rest = c.yielded+c.rest, 0
 	default:
-		r.ask(c)
+		cs.ask(c)
 	}
 }
 
 // finish is for a copy whose walk has ended, and that has no wants left.
-func (r *Repair) finish(c *Copy) {
-	switch done, err := r.finishHorizon(c); {
+func (cs *Copies) finish(c *Copy) {
+	switch done, err := cs.finishHorizon(c); {
 	case err != nil:
-		r.fail(c, err)
+		cs.fail(c, err)
 	case done:
-		r.conclude(c)
+		cs.conclude(c)
 	default:
-		r.advance(c)
+		cs.advance(c)
 	}
 }
 
-// take settles some wants, and then further differences. It reports whether it stopped only because the turn was getting long.
-func (r *Repair) take(c *Copy, pending []*want) (more bool, err error) {
+// take settles some wants, and then further differences. It reports whether it stopped only because the turn was
+// getting long.
+func (cs *Copies) take(c *Copy, pending []*want) (more bool, err error) {
 	for seen := 0; ; seen += len(pending) {
 		vetted := 0
 		for i, w := range pending {
 			if i == vetted {
-				vetted += r.vetWants(c, pending[i:])
+				vetted += cs.importer.vetWants(c, pending[i:])
 			}
-			err := r.settle(c, w)
+			err := cs.importer.settle(c, w)
 			if err != nil && !c.skips(w, err) {
 				return false, err
 			}
-			if err == nil || !r.lacksMail(w) {
+			if err == nil || !cs.importer.lacksMail(w) {
 				continue
 			}
 			if c.Stale && !errors.Is(err, errUnwelcome) {
-				r.seek(c, w)
+				cs.importer.takePart(c, w)
 			} else {
 				c.spurned = true
 			}
@@ -292,15 +320,15 @@ func (r *Repair) take(c *Copy, pending []*want) (more bool, err error) {
 		if len(differences) == 0 || err != nil {
 			return false, err
 		}
-		if pending, err = r.parse(c, differences); err != nil {
+		if pending, err = cs.importer.parse(c, differences); err != nil {
 			return false, err
 		}
 	}
 }
 
 // ask sends the next Fetch.
-func (r *Repair) ask(c *Copy) {
-	r.env.Set(&c.timer, r.env.Timeout()+c.patience-beat, func() {
+func (cs *Copies) ask(c *Copy) {
+	cs.env.Set(&c.timer, cs.env.Timeout()+c.patience-beat, func() {
 		if c.waiting {
 			c.turn, c.patience = c.turn+1, min(2*c.patience, maxPatience)
 		}
@@ -308,25 +336,25 @@ func (r *Repair) ask(c *Copy) {
 		for _, w := range c.wants {
 			w.unanswered = nil // another copy may have brought it
 		}
-		r.advance(c)
+		cs.advance(c)
 	})
 	fetch := &peer.Fetch{Session: c.session + c.fetches, Nodes: c.walk.Missing()}
 	for _, w := range c.wants {
 		if !w.awaitsKey() && len(fetch.Boxes) < peer.MaxWants {
-			request := r.request(w)
+			request := cs.importer.request(w)
 			fetch.Boxes = append(fetch.Boxes, request)
 			if c.trusted() {
 				w.unanswered = &request
 			}
 		}
 	}
-	fetch.Keys = r.lackedKeys(c)
+	fetch.Keys = cs.importer.lackedKeys(c)
 	fetch.Keys = fetch.Keys[:min(len(fetch.Keys), table.MaxKeys)]
 	c.asked = len(fetch.Nodes) + len(fetch.Boxes) + len(fetch.Keys)
 	if c.asked > 0 && c.refusals-c.rested < len(c.Sources) {
 		for _, source := range c.recipients(fetch) {
 			c.owed[source.Key]++
-			r.env.Send(source, fetch)
+			cs.env.Send(source, fetch)
 		}
 		c.fetches, c.waiting = c.fetches+1, true
 	}
@@ -335,22 +363,23 @@ func (r *Repair) ask(c *Copy) {
 func (c *Copy) source() chain.Contact { return c.Sources[c.turn%len(c.Sources)] }
 
 // Fetched takes a source's answer, however late, but only one for each Fetch.
-func (r *Repair) Fetched(from quorum.PublicKey, m *peer.Fetched) {
-	i := slices.IndexFunc(r.copies, func(c *Copy) bool { return m.Session-c.session < c.fetches })
+func (cs *Copies) Fetched(from quorum.PublicKey, m *peer.Fetched) {
+	i := slices.IndexFunc(cs.running, func(c *Copy) bool { return m.Session-c.session < c.fetches })
 	if i < 0 {
 		return
 	}
-	c := r.copies[i]
+	c := cs.running[i]
 	if c.owed[from] == 0 {
 		return
 	}
 	c.owed[from]--
 	c.turnToWinner(from, m)
-	latest, got := m.Session == c.session+c.fetches-1, r.store(c, m)
-	// Nothing limits the state that a captured sibling names. It is the one that has asked to merge, so it is the one to wait.
-	if c.bytes += int64(got.bytes); c.Purpose == Mirror && r.space.Overrun(c.bytes) {
-		r.env.Log.Warn("the sibling section asks to merge, but has more mail than this node has room for; give the node more disk", "sibling", c.Scope)
-		r.fail(c, errUnwelcome)
+	latest, got := m.Session == c.session+c.fetches-1, cs.store(c, m)
+	// Nothing limits the state that a captured sibling names. It is the one that has asked to merge, so it is the one
+	// to wait.
+	if c.bytes += int64(got.bytes); c.Purpose == Mirror && cs.space.Overrun(c.bytes) {
+		cs.env.Log.Warn("the sibling section asks to merge, but has more mail than this node has room for; give the node more disk", "sibling", c.Scope)
+		cs.fail(c, errUnwelcome)
 		return
 	}
 	if !latest && got == (haul{}) {
@@ -360,12 +389,12 @@ func (r *Repair) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 		c.patience = max(c.patience/2, beat)
 	}
 	if c.waiting && from == c.source().Key {
-		r.answered(c, got)
+		cs.answered(c, got)
 	}
-	if c.Background && c.yielded < yieldFor && r.env.Loaded() {
-		c.rest = r.env.Jitter(2 * r.env.Timeout() * time.Duration(min(got.bytes, answerBytes)) / answerBytes)
+	if c.Background && c.yielded < yieldFor && cs.env.Loaded() {
+		c.rest = cs.env.Jitter(2 * cs.env.Timeout() * time.Duration(min(got.bytes, answerBytes)) / answerBytes)
 	}
-	r.advance(c)
+	cs.advance(c)
 }
 
 // haul is what an answer brought that was wanted.
@@ -375,15 +404,15 @@ type haul struct {
 	keys  int // of those
 }
 
-func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
-	got = r.storeKeys(c, &m.Keys)
+func (cs *Copies) store(c *Copy, m *peer.Fetched) (got haul) {
+	got = cs.importer.storeKeys(c, &m.Keys)
 	missing := map[quorum.Hash]int{}
 	for _, hash := range c.walk.Missing() {
 		missing[hash]++
 	}
 	for _, node := range m.Nodes {
 		if hash := node.Hash(); missing[hash] > 0 {
-			r.trees.Add(node)
+			cs.trees.Add(node)
 			got.bytes, got.whole = got.bytes+len(node), got.whole+missing[hash]
 			delete(missing, hash)
 		}
@@ -397,11 +426,11 @@ func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
 	vetted := 0
 	for i := range m.Pieces {
 		if i == vetted {
-			vetted += r.vet(wants, m.Pieces[i:])
+			vetted += cs.importer.vet(wants, m.Pieces[i:])
 		}
 		if w, ok := wants[m.Pieces[i].Slot]; ok {
 			delete(wants, w.slot)
-			some := r.receive(w, &m.Pieces[i])
+			some := cs.importer.receive(w, &m.Pieces[i])
 			got.bytes, got.whole = got.bytes+some.bytes, got.whole+some.whole
 			c.weight += max(allowance.Unit, allowance.Weigh(m.Pieces[i].Messages))
 		}
@@ -411,7 +440,7 @@ func (r *Repair) store(c *Copy, m *peer.Fetched) (got haul) {
 
 // answered judges the source whose turn it is by its answer. One that sends little, and not all, loses
 // its turn. An only source may not do so twice running, since each answer has all the wants looked at again.
-func (r *Repair) answered(c *Copy, got haul) {
+func (cs *Copies) answered(c *Copy, got haul) {
 	c.waiting = false
 	meagre := got.whole < c.asked && got.bytes < answerBytes/2
 	if meagre {
@@ -424,6 +453,27 @@ func (r *Repair) answered(c *Copy, got haul) {
 	}
 	c.refusals++
 	if !c.trusted() && c.refusals > 1 {
-		r.fail(c, errUndelivered)
+		cs.fail(c, errUndelivered)
 	}
+}
+
+// Expand stores the nodes of a tree that a peer has described, if it can, and keeps
+// its pieces for the next copy, if that is of this tree. It only saves the copy from fetching them.
+func (cs *Copies) Expand(tree *peer.Tree) {
+	size := 0
+	for i := range tree.Pieces {
+		size += weight(&tree.Pieces[i])
+	}
+	if size < furnishBytes {
+		cs.furnished = peer.Tree{Root: tree.Root, Pieces: tree.Pieces}
+	}
+	if _, present := cs.trees.Node(tree.Root); !present && !slices.ContainsFunc(tree.Changes, malformed) {
+		_, _ = cs.trees.Update(tree.Base, tree.Changes)
+	}
+}
+
+func malformed(change merkle.Record) bool {
+	_, box := stream.ParseRecord(change.Key, change.Value)
+	_, entry := table.Parse(change.Key, change.Value)
+	return !box && !entry && len(change.Value) > 0
 }

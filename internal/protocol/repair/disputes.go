@@ -8,14 +8,29 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A node that is catching up may have signed for mail whose evidence has expired since, and its report must have that mail. So it takes
-// it, but as hearsay, and never in place of mail that may be owed. An inbox it only extends. The messages after a receipt it takes without
-// the receipt, if it holds the ones before them. Otherwise it goes through the trees of enough members, and takes the earliest
-// that it has been shown, or one that over a third witness. One that has forgotten is not level until it has, unless
-// the mail is promised to nobody, and no root can come to settle it.
+// A node that is catching up may have signed for mail whose evidence has expired since, and its report must have that
+// mail. So it takes it, but as hearsay, and never in place of mail that may be owed. An inbox it only extends. The
+// messages after a receipt it takes without the receipt, if it holds the ones before them. Otherwise it goes through
+// the trees of enough members, and takes the earliest that it has been shown, or one that over a third witness. One
+// that has forgotten is not level until it has, unless the mail is promised to nobody, and no root can come to settle
+// it.
 
-// disputes are the outboxes that a member's tree has behind such receipts, with mail that the ledger lacks. At most maxSkipped are noted.
+// disputes are the outboxes that a member's tree has behind such receipts, with mail that the ledger lacks. At most
+// maxSkipped are noted.
 type disputes map[stream.Slot]*stream.Record
+
+// disputeLog holds the disputes that a node has met while catching up under one key.
+type disputeLog struct {
+	*view
+	hooks *Hooks
+
+	// shown has an entry for each member whose tree the node has been through.
+	shown map[quorum.PublicKey]disputes
+	// surveyed says that those are enough to have shown it all that a quorum has signed.
+	surveyed bool
+}
+
+func (dl *disputeLog) reset() { dl.shown, dl.surveyed = map[quorum.PublicKey]disputes{}, false }
 
 // exceeds reports whether a record has mail that a box lacks, or shows more of it to be certified.
 func exceeds(record *stream.Record, live *stream.Entry) bool {
@@ -23,15 +38,16 @@ func exceeds(record *stream.Record, live *stream.Entry) bool {
 }
 
 // adjoins reports whether an outbox holds the messages up to a record's release, and has room for the rest.
-func (r *Repair) adjoins(live *stream.Entry, record *stream.Record) bool {
+func (v *view) adjoins(live *stream.Entry, record *stream.Record) bool {
 	later := record.Box == mail.Outbox && record.Released.Number > live.Released.Number
-	return later && r.ledger.Holds(live, record.Released) && (record.Head.Number <= live.Head.Number || record.Head.Number-live.Released.Number <= stream.MaxRun)
+	return later && v.ledger.Holds(live, record.Released) && (record.Head.Number <= live.Head.Number || record.Head.Number-live.Released.Number <= stream.MaxRun)
 }
 
-// leaveOutRelease takes a want's release back to the ledger's, if the messages between are held, and reports whether it has.
-func (r *Repair) leaveOutRelease(w *want) bool {
-	live, again := r.live(w), *w.to
-	if !r.adjoins(live, w.to) {
+// leaveOutRelease takes a want's release back to the ledger's, if the messages between are held, and reports whether it
+// has.
+func (im *importer) leaveOutRelease(w *want) bool {
+	live, again := im.live(w), *w.to
+	if !im.adjoins(live, w.to) {
 		return false
 	}
 	again.Released = live.Released
@@ -39,22 +55,23 @@ func (r *Repair) leaveOutRelease(w *want) bool {
 	return true
 }
 
-func (r *Repair) forgot() bool {
-	own, _ := r.Condition(r.env.Self.Key)
+func (dl *disputeLog) forgot() bool {
+	own, _ := dl.hooks.Condition(dl.env.Self.Key)
 	return own.Forgot
 }
 
-// noteHearsay marks a box's new record if it rests on evidence that has expired. It refuses it if that is a rival of an inbox's mail, or if the node is only mending.
-func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
+// noteHearsay marks a box's new record if it rests on evidence that has expired. It refuses it if that is a rival of an
+// inbox's mail, or if the node is only mending.
+func (im *importer) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
 	switch {
 	case joined.Attested() == live.Attested():
 		joined.Hearsay, joined.Firsthand = live.Hearsay, live.Firsthand
-	case c.Purpose != Adopt && r.provisional(joined) && destroys(r.ledger, joined, live.Record()):
+	case c.Purpose != Adopt && im.provisional(joined) && destroys(im.ledger, joined, live.Record()):
 		return errLapsed // only a root decides between the two
-	case c.Purpose == Adopt || !r.inDoubt(joined, r.env.Now):
+	case c.Purpose == Adopt || !im.inDoubt(joined, im.env.Now):
 	case c.mends():
 		return errLapsed // the root may have it as hearsay, or the ledger when the copy began, and its source have disowned it since
-	case joined.Box == mail.Inbox && destroys(r.ledger, joined, live.Record()):
+	case joined.Box == mail.Inbox && destroys(im.ledger, joined, live.Record()):
 		return errLapsed
 	default:
 		joined.Hearsay, joined.Firsthand = true, live.Witnessed()
@@ -66,31 +83,32 @@ func (r *Repair) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record)
 }
 
 // weighLapsed says what becomes of a record whose evidence has lapsed. Nil means that it is taken all the same.
-func (r *Repair) weighLapsed(c *Copy, w *want) error {
-	live := r.live(w)
+func (dl *disputeLog) weighLapsed(c *Copy, w *want) error {
+	live := dl.live(w)
 	switch {
 	case c.Purpose != CatchUp || !exceeds(w.to, live) || rumour(w.to):
 		return errLapsed
-	case r.undisputed(c.source().Key, w.to, live):
+	case dl.undisputed(c.source().Key, w.to, live):
 		return nil
 	}
 	return errDisputed
 }
 
-// undisputed reports whether a member's record of an outbox may be taken, by what the others' trees were last seen to hold.
-// All else that they hold is in the ledger by then. One that has forgotten must have seen them all.
-func (r *Repair) undisputed(source quorum.PublicKey, record *stream.Record, live *stream.Entry) bool {
-	roster, forgot := r.atlas.Own().Roster, r.forgot()
-	// Hearsay without a certificate is owed to nobody, so it must not take the place of a chain that the node may have signed for.
-	if r.adjoins(live, record) || !forgot && record.Certified.Number == 0 && r.ledger.Holds(live, record.Released) {
+// undisputed reports whether a member's record of an outbox may be taken, by what the others' trees were last seen to
+// hold. All else that they hold is in the ledger by then. One that has forgotten must have seen them all.
+func (dl *disputeLog) undisputed(source quorum.PublicKey, record *stream.Record, live *stream.Entry) bool {
+	roster, forgot := dl.atlas.Own().Roster, dl.forgot()
+	// Hearsay without a certificate is owed to nobody, so it must not take the place of a chain that the node may have
+	// signed for.
+	if dl.adjoins(live, record) || !forgot && record.Certified.Number == 0 && dl.ledger.Holds(live, record.Released) {
 		return false
 	}
-	witnesses, opposed, certified := 0, !forgot && !r.surveyed, uint64(0)
+	witnesses, opposed, certified := 0, !forgot && !dl.surveyed, uint64(0)
 	for _, member := range roster {
-		if member == r.env.Self.Key || slices.Contains(r.Without, member) && member != source {
+		if member == dl.env.Self.Key || slices.Contains(dl.hooks.Without, member) && member != source {
 			continue
 		}
-		shown, seen := r.disputed[member]
+		shown, seen := dl.shown[member]
 		other := shown[record.Slot()]
 		if member == source {
 			other, seen = record, true
@@ -102,33 +120,34 @@ func (r *Repair) undisputed(source quorum.PublicKey, record *stream.Record, live
 		if other.Witnessed() == record.Released {
 			witnesses++
 		}
-		opposed = opposed || other.Head.Number > live.Head.Number && destroys(r.ledger, record, other)
+		opposed = opposed || other.Head.Number > live.Head.Number && destroys(dl.ledger, record, other)
 		certified = max(certified, other.Certified.Number)
 	}
 	// Mail without a certificate has been promised to nobody. While the key is live, the next root will settle it.
-	if certified <= live.Certain().Number && r.atlas.Live(r.atlas.Own().Key) {
+	if certified <= live.Certain().Number && dl.atlas.Live(dl.atlas.Own().Key) {
 		return false
 	}
 	// Those who signed for a later message hold the node's own, or have seen its receipt.
-	opposed = opposed || destroys(r.ledger, record, live.Record()) && certified <= live.Head.Number || !forgot && certified <= live.Certain().Number
+	opposed = opposed || destroys(dl.ledger, record, live.Record()) && certified <= live.Head.Number || !forgot && certified <= live.Certain().Number
 	return witnesses >= roster.Witnesses() || !opposed
 }
 
-// mayPassOver reports whether a member that has forgotten may do without the mail of some disputes. While its key is live, the others may
-// yet make a root without it. After that it may, once all their trees show no certificate for more than it holds. A quorum keeps the
-// certificate of accepted mail, so the senders still have the rest. Taken as hearsay, it would be owed to nobody either.
-func (r *Repair) mayPassOver(left disputes) bool {
-	own := r.atlas.Own()
-	if r.atlas.Live(own.Key) {
+// mayPassOver reports whether a member that has forgotten may do without the mail of some disputes. While its key is
+// live, the others may yet make a root without it. After that it may, once all their trees show no certificate for more
+// than it holds. A quorum keeps the certificate of accepted mail, so the senders still have the rest. Taken as hearsay,
+// it would be owed to nobody either.
+func (dl *disputeLog) mayPassOver(left disputes) bool {
+	own := dl.atlas.Own()
+	if dl.atlas.Live(own.Key) {
 		return false
 	}
 	for _, member := range own.Roster {
-		shown, seen := r.disputed[member]
-		if !seen && member != r.env.Self.Key && !slices.Contains(r.Without, member) || len(shown) == maxSkipped {
+		shown, seen := dl.shown[member]
+		if !seen && member != dl.env.Self.Key && !slices.Contains(dl.hooks.Without, member) || len(shown) == maxSkipped {
 			return false
 		}
 		for slot, record := range shown {
-			if left[slot] != nil && record.Certified.Number > r.live(&want{slot: slot, to: record}).Certain().Number {
+			if left[slot] != nil && record.Certified.Number > dl.live(&want{slot: slot, to: record}).Certain().Number {
 				return false
 			}
 		}
@@ -137,43 +156,43 @@ func (r *Repair) mayPassOver(left disputes) bool {
 }
 
 // conclude ends a copy that has been through all of its tree.
-func (r *Repair) conclude(c *Copy) {
+func (cs *Copies) conclude(c *Copy) {
 	if c.Purpose == CatchUp {
-		r.disputed[c.source().Key] = c.disputes
-		r.question()
+		cs.disputes.shown[c.source().Key] = c.disputes
+		cs.quarantine.question()
 	}
-	if len(c.disputes) > 0 && r.forgot() && !r.mayPassOver(c.disputes) {
-		r.fail(c, errDisputed)
+	if len(c.disputes) > 0 && cs.disputes.forgot() && !cs.disputes.mayPassOver(c.disputes) {
+		cs.fail(c, errDisputed)
 	} else {
-		r.end(c, complete)
+		cs.end(c, complete)
 	}
 }
 
 // revisit is for a survey that has copied enough. A member whose disputed mail can be taken now
 // counts only once it has been copied again. It still opposes other records, unless the survey would end without it.
-func (r *Repair) revisit(s *Survey) {
-	r.surveyed = true
+func (ss *Surveys) revisit(s *Survey) {
+	ss.disputes.surveyed = true
 	for _, member := range s.revisited {
 		if _, heard := s.heard[member]; !heard {
-			delete(r.disputed, member)
+			delete(ss.disputes.shown, member)
 		}
 	}
 	var again []quorum.PublicKey
 	for member := range s.heard {
-		for slot, record := range r.disputed[member] {
-			live := r.live(&want{slot: slot, to: record})
-			if exceeds(record, live) && (r.adjoins(live, record) || r.undisputed(member, record, live)) {
+		for slot, record := range ss.disputes.shown[member] {
+			live := ss.live(&want{slot: slot, to: record})
+			if exceeds(record, live) && (ss.adjoins(live, record) || ss.disputes.undisputed(member, record, live)) {
 				again = append(again, member)
 				break
 			}
 		}
 	}
 	for _, member := range again {
-		r.Stop(s.copies[member])
+		ss.copies.Stop(s.copies[member])
 		delete(s.heard, member)
 		delete(s.copies, member)
 	}
 	if s.revisited = again; len(again) > 0 && s.Complete() {
-		r.revisit(s)
+		ss.revisit(s)
 	}
 }

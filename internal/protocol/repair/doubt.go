@@ -34,52 +34,33 @@ func (r *Repair) Confirm(receipt *mail.Attestation) {
 	}
 }
 
-// settles reports whether a receipt, which may be nil, ends a doubt.
-func (r *Repair) settles(receipt *mail.Attestation) bool {
-	return receipt != nil && !receipt.Full && r.atlas.Table.Fresh(receipt.Key, r.after(finalMargin))
-}
-
 // settleDoubt takes the doubt off a record that is about to enter the ledger, if its release has a final receipt.
-func (r *Repair) settleDoubt(record *stream.Record) {
-	if record.Doubt != stream.Sure && r.settles(r.evidenceFor(record)) {
+func (im *importer) settleDoubt(record *stream.Record) {
+	if record.Doubt != stream.Sure && im.settles(im.evidenceFor(record)) {
 		record.Doubt = stream.Sure
 	}
 }
 
 // scan looks through a member's tree once, if the key has expired. A survey ends before it has copied all who answer,
 // and the last are those that differ, which may remember what all the others have forgotten. Nothing waits for this.
-func (r *Repair) scan(member quorum.PublicKey, root quorum.Hash) {
-	own := r.atlas.Own()
+func (ss *Surveys) scan(member quorum.PublicKey, root quorum.Hash) {
+	own := ss.atlas.Own()
 	seat := own.Roster.Seat(member)
-	if seat < 0 || r.scanned.Has(seat) || r.atlas.Live(own.Key) || !r.based() {
+	if seat < 0 || ss.scanned.Has(seat) || ss.atlas.Live(own.Key) || !ss.based() {
 		return
 	}
-	r.scanned = r.scanned.With(seat)
-	r.Start(&Copy{Purpose: Scan, Root: root, Scope: own.Prefix, Sources: []chain.Contact{{Key: member}}})
+	ss.scanned = ss.scanned.With(seat)
+	ss.copies.Start(&Copy{Purpose: Scan, Root: root, Scope: own.Prefix, Sources: []chain.Contact{{Key: member}}})
 }
 
 // passOver is for a record that a member which is catching up cannot take. The member may have signed for its mail.
-func (r *Repair) passOver(w *want) {
+func (im *importer) passOver(w *want) {
 	if w.entry != nil || w.to.Box != mail.Outbox {
 		return
 	}
-	live := r.live(w)
-	forgotten := w.to.Released.Number > live.Released.Number && !r.ledger.Holds(live, w.to.Released)
+	live := im.live(w)
+	forgotten := w.to.Released.Number > live.Released.Number && !im.ledger.Holds(live, w.to.Released)
 	if forgotten || w.to.Doubt != stream.Sure {
-		r.ledger.Suspect(w.to.Stream)
+		im.ledger.Suspect(w.to.Stream)
 	}
-}
-
-// evidenceFor returns the far end's attestation of a record's attested mark, or nil.
-func (r *Repair) evidenceFor(record *stream.Record) *mail.Attestation {
-	return r.ledger.Records.Evidence(record.Slot(), record.Attested(), false).Attestation
-}
-
-// provisional reports whether an inbox's head rests on a provisional certificate, and on no root.
-func (r *Repair) provisional(record *stream.Record) bool {
-	if record.Box != mail.Inbox {
-		return false
-	}
-	a := r.evidenceFor(record)
-	return a != nil && a.Provisional && record.Head != r.recordIn(r.atlas.Own().Root, record.Slot()).Head
 }

@@ -22,36 +22,30 @@ var horizonRange = merkle.Range{First: stream.HorizonKey, Last: stream.HorizonKe
 
 var errHorizon = errors.New("the tree has another horizon than the key's root")
 
-func (r *Repair) horizonIn(state quorum.Hash) (stream.Horizon, error) {
-	value, err := r.trees.Get(state, stream.HorizonKey)
-	h, _ := stream.ParseHorizon(value)
-	return h, err
-}
-
 // withHorizon returns a state with a horizon that is no earlier than the state's own.
-func (r *Repair) withHorizon(state quorum.Hash, h stream.Horizon) (quorum.Hash, error) {
+func (s *States) withHorizon(state quorum.Hash, h stream.Horizon) (quorum.Hash, error) {
 	if h == (stream.Horizon{}) {
 		return state, nil
 	}
-	own, err := r.horizonIn(state)
+	own, err := s.horizonIn(state)
 	if err != nil {
 		return state, err
 	}
-	return r.trees.Update(state, []merkle.Record{{Key: stream.HorizonKey, Value: wire.Encode(new(own.Join(h)))}})
+	return s.trees.Update(state, []merkle.Record{{Key: stream.HorizonKey, Value: wire.Encode(new(own.Join(h)))}})
 }
 
 // Prune returns a closing state without the boxes that are due, and with its horizon and tallies moved past them.
 // The result follows from the state and the next key's birth alone.
-func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time) (quorum.Hash, error) {
-	before, err := r.horizonIn(state)
+func (s *States) Prune(state quorum.Hash, scope address.Prefix, birth time.Time) (quorum.Hash, error) {
+	before, err := s.horizonIn(state)
 	if err != nil {
 		return state, err
 	}
-	furthest := r.ledger.Closure.FurthestHorizon(birth)
+	furthest := s.ledger.Closure.FurthestHorizon(birth)
 	if furthest.Since[mail.Outbox] == 0 || furthest.Pruned <= before.Pruned {
 		return state, nil // no stream is old enough, or the horizon could not show that more have gone
 	}
-	candidates, err := r.mayBeDue(state, scope)
+	candidates, err := s.mayBeDue(state, scope)
 	if err != nil {
 		return state, err
 	}
@@ -71,28 +65,28 @@ func (r *Repair) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 			forgotten[box.Stream.Recipient] += box.Head.Number
 		}
 	}
-	if state, err = r.withTallies(state, forgotten); err != nil {
+	if state, err = s.withTallies(state, forgotten); err != nil {
 		return state, err
 	}
-	if state, err = r.trees.Update(state, gone); err != nil {
+	if state, err = s.trees.Update(state, gone); err != nil {
 		return state, err
 	}
-	return r.withHorizon(state, after)
+	return s.withHorizon(state, after)
 }
 
 // mayBeDue returns, in order, some records of a state that include all its due boxes.
 // Each of those is due in the ledger too, or differs from the ledger's, so the rest of the state is not read.
-func (r *Repair) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Record, error) {
-	own, err := r.ledger.Versions.Commit()
+func (s *States) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Record, error) {
+	own, err := s.ledger.Versions.Commit()
 	if err != nil {
 		return nil, err
 	}
 	var keys []merkle.Key
-	due, _ := r.ledger.Closure.DueBoxes()
+	due, _ := s.ledger.Closure.DueBoxes()
 	for slot := range due {
 		keys = append(keys, stream.KeyOf(slot))
 	}
-	whole := r.trees.Compare(own, state, stream.Range(scope), func(d merkle.Difference) bool {
+	whole := s.trees.Compare(own, state, stream.Range(scope), func(d merkle.Difference) bool {
 		keys = append(keys, d.Key)
 		return true
 	})
@@ -100,17 +94,17 @@ func (r *Repair) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Rec
 		return nil, merkle.ErrMissing
 	}
 	slices.SortFunc(keys, merkle.Key.Compare)
-	return r.trees.Find(state, slices.Compact(keys))
+	return s.trees.Find(state, slices.Compact(keys))
 }
 
 // inheritHorizon returns a state whose horizon covers that of a sibling's. A captured sibling may name any,
 // so it counts only as far as an honest one's could go.
-func (r *Repair) inheritHorizon(state, yielded quorum.Hash, birth time.Time) (quorum.Hash, error) {
-	theirs, err := r.horizonIn(yielded)
+func (s *States) inheritHorizon(state, yielded quorum.Hash, birth time.Time) (quorum.Hash, error) {
+	theirs, err := s.horizonIn(yielded)
 	if err != nil {
 		return state, err
 	}
-	return r.withHorizon(state, theirs.Within(r.ledger.Closure.FurthestHorizon(birth)))
+	return s.withHorizon(state, theirs.Within(s.ledger.Closure.FurthestHorizon(birth)))
 }
 
 // checkHorizon judges a tree whose horizon differs from that of the tree from which a copy starts.
@@ -134,13 +128,13 @@ func (c *Copy) tryClosed() error {
 
 // adoptAbsence is for a dated outbox that a new root lacks, and reports whether nothing is left to do with it.
 // Whether the outbox is closed or only new depends on the root's horizon, so it waits if that has yet to come.
-func (r *Repair) adoptAbsence(c *Copy, w *want, live *stream.Entry) bool {
-	h, err := r.horizonIn(c.Root)
+func (im *importer) adoptAbsence(c *Copy, w *want, live *stream.Entry) bool {
+	h, err := im.horizonIn(c.Root)
 	switch {
 	case err != nil:
 		c.absent = append(c.absent, w)
 	case live.Stream.Before(h.Since[mail.Outbox]):
-		r.ledger.Forget(live)
+		im.ledger.Forget(live)
 	default:
 		return false
 	}
@@ -148,32 +142,32 @@ func (r *Repair) adoptAbsence(c *Copy, w *want, live *stream.Entry) bool {
 }
 
 // finishHorizon does what is left once a copy has been through its boxes, and reports whether the copy is complete.
-func (r *Repair) finishHorizon(c *Copy) (done bool, err error) {
+func (cs *Copies) finishHorizon(c *Copy) (done bool, err error) {
 	switch {
 	case c.Purpose == Mirror && !c.atHorizon:
-		c.walk, c.atHorizon = r.trees.Walk(c.From, c.Root, horizonRange, 0), true
+		c.walk, c.atHorizon = cs.trees.Walk(c.From, c.Root, horizonRange, 0), true
 		return false, nil
 	case c.Purpose != Adopt:
 		return true, nil
 	}
-	h, err := r.horizonIn(c.Root)
+	h, err := cs.horizonIn(c.Root)
 	if err != nil || len(c.absent) > 0 {
 		c.wants, c.absent = c.absent, nil
 		return false, err
 	}
-	r.ledger.Closure.SetHorizon(h)
+	cs.ledger.Closure.SetHorizon(h)
 	return true, nil
 }
 
 // witnessedEnd returns the earliest end that over a third of some reports give a box, or zero.
-func (r *Repair) witnessedEnd(box *stream.Record, reports []quorum.Hash) mail.Epoch {
+func (ar *Arbiter) witnessedEnd(box *stream.Record, reports []quorum.Hash) mail.Epoch {
 	var ends []mail.Epoch
-	for _, witness := range r.recordsIn(reports, box.Slot()) {
+	for _, witness := range ar.recordsIn(reports, box.Slot()) {
 		if witness.Ends > 0 && witness.Head == box.Head {
 			ends = append(ends, witness.Ends)
 		}
 	}
-	witnesses := r.atlas.Own().Roster.Witnesses()
+	witnesses := ar.atlas.Own().Roster.Witnesses()
 	if len(ends) < witnesses {
 		return 0
 	}
@@ -190,9 +184,9 @@ func (c *Copy) reviewEnd(w *want) {
 }
 
 // endsWitnessed reports whether some reports vouch for all those.
-func (r *Repair) endsWitnessed(proposal *Copy, reports []quorum.Hash) bool {
+func (ar *Arbiter) endsWitnessed(proposal *Copy, reports []quorum.Hash) bool {
 	return !slices.ContainsFunc(proposal.ending, func(box *stream.Record) bool {
-		end := r.witnessedEnd(box, reports)
+		end := ar.witnessedEnd(box, reports)
 		return end == 0 || end > box.Ends
 	})
 }

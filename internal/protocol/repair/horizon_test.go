@@ -30,7 +30,7 @@ func BenchmarkPrune(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	r := &Repair{ledger: ledger, trees: ledger.Versions.Trees()}
+	r := &States{view: &view{ledger: ledger, trees: ledger.Versions.Trees()}}
 	for b.Loop() {
 		root, err := r.Prune(state, address.Prefix{}, network.Founded.Add(1000*time.Hour))
 		if left := r.trees.Count(root); err != nil || left != boxes-due+1 { // with the horizon

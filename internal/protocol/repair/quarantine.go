@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -13,9 +14,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Mail that few reports have, on evidence that has expired, may be forged. Or it may have a receipt, from members that are slow or have
-// old disks. Only its source can tell. So a closing state keeps it, but as hearsay, as far as no more than a third of the members witness it.
-// Nobody signs for it or serves it. Each member asks the source, and either gets a live certificate or hears from a quorum that it has a rival.
+// Mail that few reports have, on evidence that has expired, may be forged. Or it may have a receipt, from members that
+// are slow or have old disks. Only its source can tell. So a closing state keeps it, but as hearsay, as far as no more
+// than a third of the members witness it. Nobody signs for it or serves it. Each member asks the source, and either
+// gets a live certificate or hears from a quorum that it has a rival.
 //
 // A receipt that few reports have puts its outbox in doubt (doubt.go), and stays only if messages are held behind it.
 
@@ -26,8 +28,8 @@ const (
 )
 
 // reach returns how far a record has witnessed the chain of an inbox, whose bodies must be on the disk.
-func (r *Repair) reach(inbox, witness *stream.Record) mail.Position {
-	if seen := witness.Witnessed(); seen.Number < inbox.Released.Number || r.ledger.Records.Passes(inbox, seen) {
+func (ar *Arbiter) reach(inbox, witness *stream.Record) mail.Position {
+	if seen := witness.Witnessed(); seen.Number < inbox.Released.Number || ar.ledger.Records.Passes(inbox, seen) {
 		return seen
 	}
 	return mail.Position{}
@@ -36,21 +38,21 @@ func (r *Repair) reach(inbox, witness *stream.Record) mail.Position {
 func byNumber(a, b mail.Position) int { return cmp.Compare(a.Number, b.Number) }
 
 // witnessed returns how far an inbox is witnessed by the key's root, or by so many reports that one is honest.
-func (r *Repair) witnessed(inbox *stream.Record, reports []quorum.Hash) mail.Position {
-	own := r.atlas.Own()
+func (ar *Arbiter) witnessed(inbox *stream.Record, reports []quorum.Hash) mail.Position {
+	own := ar.atlas.Own()
 	var seen []mail.Position
-	for _, record := range r.recordsIn(reports, inbox.Slot()) {
-		seen = append(seen, r.reach(inbox, record))
+	for _, record := range ar.recordsIn(reports, inbox.Slot()) {
+		seen = append(seen, ar.reach(inbox, record))
 	}
 	slices.SortFunc(seen, byNumber)
 	enough := seen[:max(len(seen)+1-own.Roster.Witnesses(), 0)]
-	return slices.MaxFunc(append(enough, r.reach(inbox, r.recordIn(own.Root, inbox.Slot()))), byNumber)
+	return slices.MaxFunc(append(enough, ar.reach(inbox, ar.recordIn(own.Root, inbox.Slot()))), byNumber)
 }
 
 // believe marks what an inbox holds beyond a position as hearsay, unless there is live evidence for it.
-func (r *Repair) believe(inbox *stream.Record, firsthand mail.Position, at time.Time) {
+func (ar *Arbiter) believe(inbox *stream.Record, firsthand mail.Position, at time.Time) {
 	inbox.Hearsay, inbox.Firsthand = false, mail.Position{}
-	if firsthand != inbox.Head && r.inDoubt(inbox, at) {
+	if firsthand != inbox.Head && ar.inDoubt(inbox, at) {
 		inbox.Hearsay, inbox.Firsthand = true, firsthand
 	}
 }
@@ -71,21 +73,22 @@ func confirming(records []*stream.Record, outbox *stream.Record) (count int) {
 	return count
 }
 
-// unconfirmed reports whether an outbox's release has the word neither of the key's root, nor of a live key, nor of so many reports that one is honest.
-func (r *Repair) unconfirmed(outbox *stream.Record, reports []quorum.Hash, at time.Time) bool {
-	own := r.atlas.Own()
-	if outbox.Released.Number == 0 || r.fresh(outbox, at) || confirms(r.recordIn(own.Root, outbox.Slot()), outbox) {
+// unconfirmed reports whether an outbox's release has the word neither of the key's root, nor of a live key, nor of so
+// many reports that one is honest.
+func (ar *Arbiter) unconfirmed(outbox *stream.Record, reports []quorum.Hash, at time.Time) bool {
+	own := ar.atlas.Own()
+	if outbox.Released.Number == 0 || ar.fresh(outbox, at) || confirms(ar.recordIn(own.Root, outbox.Slot()), outbox) {
 		return false
 	}
-	return confirming(r.recordsIn(reports, outbox.Slot()), outbox) < own.Roster.Witnesses()
+	return confirming(ar.recordsIn(reports, outbox.Slot()), outbox) < own.Roster.Witnesses()
 }
 
 // Quarantine returns a closing state in which whatever some reports leave in doubt is marked.
-func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Hash, error) {
+func (ar *Arbiter) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Hash, error) {
 	var changes []merkle.Record
 	seen := map[merkle.Key]bool{}
 	for _, report := range reports {
-		whole := r.trees.Compare(state, report, merkle.Everything, func(d merkle.Difference) bool {
+		whole := ar.trees.Compare(state, report, merkle.Everything, func(d merkle.Difference) bool {
 			record, box := stream.ParseRecord(d.Key, d.From)
 			if !box || record.Empty() || seen[d.Key] {
 				return true
@@ -94,14 +97,14 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 			before := record.Summary
 			switch {
 			case record.Box == mail.Outbox:
-				if record.Doubt != stream.Sure || r.unconfirmed(record, reports, r.soon()) {
+				if record.Doubt != stream.Sure || ar.unconfirmed(record, reports, ar.soon()) {
 					record.Doubt = stream.Unconfirmed
 				}
-			case record.Hearsay || r.inDoubt(record, r.soon()):
-				r.believe(record, r.witnessed(record, reports), r.soon())
+			case record.Hearsay || ar.inDoubt(record, ar.soon()):
+				ar.believe(record, ar.witnessed(record, reports), ar.soon())
 			}
 			if record.Ends > 0 {
-				record.Ends = r.witnessedEnd(record, reports)
+				record.Ends = ar.witnessedEnd(record, reports)
 			}
 			if record.Summary != before {
 				changes = append(changes, merkle.Record{Key: d.Key, Value: wire.Encode(record)})
@@ -113,28 +116,28 @@ func (r *Repair) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.Ha
 		}
 	}
 	slices.SortFunc(changes, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
-	return r.trees.Update(state, changes)
+	return ar.trees.Update(state, changes)
 }
 
 // review checks the marks of a proposed box. It notes one that leaves unmarked what this node cannot vouch for itself.
-func (r *Repair) review(c *Copy, w *want) error {
+func (ar *Arbiter) review(c *Copy, w *want) error {
 	c.reviewEnd(w)
 	if outbox := w.to; outbox.Box == mail.Outbox {
 		excused := outbox.Doubt == stream.Unconfirmed && outbox.Held() > 0
-		if !excused && !confirms(w.from, outbox) && r.unconfirmed(outbox, nil, r.env.Now) {
+		if !excused && !confirms(w.from, outbox) && ar.unconfirmed(outbox, nil, ar.env.Now) {
 			c.unwitnessed = append(c.unwitnessed, outbox)
 		}
 		return nil
 	}
 	inbox, claimed := w.to, w.to.Witnessed()
-	if !inbox.Hearsay && (claimed == w.from.Witnessed() || !r.inDoubt(inbox, r.env.Now)) {
+	if !inbox.Hearsay && (claimed == w.from.Witnessed() || !ar.inDoubt(inbox, ar.env.Now)) {
 		return nil
 	}
-	rooted := r.witnessed(inbox, nil)
-	if claimed.Number < rooted.Number || r.ledger.Records.Misses(inbox, claimed) {
+	rooted := ar.witnessed(inbox, nil)
+	if claimed.Number < rooted.Number || ar.ledger.Records.Misses(inbox, claimed) {
 		return errUnproved
 	}
-	if claimed.Number > max(rooted.Number, r.reach(inbox, w.from).Number) {
+	if claimed.Number > max(rooted.Number, ar.reach(inbox, w.from).Number) {
 		c.unwitnessed = append(c.unwitnessed, inbox)
 	}
 	return nil
@@ -144,27 +147,27 @@ func (r *Repair) review(c *Copy, w *want) error {
 func (c *Copy) NeedsWitnesses() bool { return len(c.unwitnessed)+len(c.ending) > 0 }
 
 // Witnessed reports whether they do. Each copy is of a different member's report.
-func (r *Repair) Witnessed(proposal *Copy, reports []*Copy) bool {
+func (ar *Arbiter) Witnessed(proposal *Copy, reports []*Copy) bool {
 	roots := rootsOf(reports)
-	if !r.endsWitnessed(proposal, roots) {
+	if !ar.endsWitnessed(proposal, roots) {
 		return false
 	}
 	return !slices.ContainsFunc(proposal.unwitnessed, func(record *stream.Record) bool {
 		if record.Box == mail.Outbox {
-			return r.unconfirmed(record, roots, r.env.Now)
+			return ar.unconfirmed(record, roots, ar.env.Now)
 		}
-		return r.witnessed(record, roots).Number < record.Witnessed().Number
+		return ar.witnessed(record, roots).Number < record.Witnessed().Number
 	})
 }
 
 // inherit marks a box that starts again from a root. What the member has witnessed itself stays so.
-func (r *Repair) inherit(record, root *stream.Record, live *stream.Entry) {
+func (im *importer) inherit(record, root *stream.Record, live *stream.Entry) {
 	switch {
 	case record.Box == mail.Outbox:
 		record.Doubt = root.Doubt
-		r.settleDoubt(record)
+		im.settleDoubt(record)
 	case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):
-		r.believe(record, slices.MaxFunc([]mail.Position{r.reach(record, root), r.reach(record, live.Record())}, byNumber), r.env.Now)
+		im.arbiter.believe(record, slices.MaxFunc([]mail.Position{im.arbiter.reach(record, root), im.arbiter.reach(record, live.Record())}, byNumber), im.env.Now)
 	}
 }
 
@@ -183,62 +186,74 @@ func owed(record *stream.Record) *stream.Record {
 	return &rest
 }
 
+// Quarantine asks the sources of such mail about it, and drops what they disown.
+type Quarantine struct {
+	*view
+	hooks *Hooks
+
+	questioning env.Timer
+	// denied is the earliest position of an inbox's hearsay of which its source has been found to hold a rival.
+	denied map[stream.Slot]mail.Position
+}
+
 // question asks the sources about some of the inboxes that hold hearsay, and goes on for as long as any does.
-func (r *Repair) question() {
-	if r.questioning.Running() {
+func (q *Quarantine) question() {
+	if q.questioning.Running() {
 		return
 	}
-	inboxes := r.ledger.Doubted()
-	maps.DeleteFunc(r.denied, func(slot stream.Slot, _ mail.Position) bool {
-		e, ok := r.ledger.At(slot)
+	inboxes := q.ledger.Doubted()
+	maps.DeleteFunc(q.denied, func(slot stream.Slot, _ mail.Position) bool {
+		e, ok := q.ledger.At(slot)
 		return !ok || !e.Hearsay
 	})
 	if len(inboxes) == 0 {
 		return
 	}
-	r.env.Set(&r.questioning, questionEvery, r.question)
-	if !r.based() || !r.atlas.Seated() {
+	q.env.Set(&q.questioning, questionEvery, q.question)
+	if !q.based() || !q.atlas.Seated() {
 		return
 	}
-	first := r.env.Rand.IntN(len(inboxes))
+	first := q.env.Rand.IntN(len(inboxes))
 	for i := range min(len(inboxes), questionBatch) {
-		if e, ok := r.ledger.At(inboxes[(first+i)%len(inboxes)]); ok && r.atlas.Own().Prefix.Contains(e.Slot()) {
-			r.pursue(e)
+		if e, ok := q.ledger.At(inboxes[(first+i)%len(inboxes)]); ok && q.atlas.Own().Prefix.Contains(e.Slot()) {
+			q.pursue(e)
 		}
 	}
 }
 
 // undenied returns how far an inbox goes without the hearsay that its source has disowned.
-func (r *Repair) undenied(e *stream.Entry) mail.Position {
-	denied, ok := r.denied[e.Slot()]
-	if !ok || !e.Hearsay || !r.ledger.Holds(e, denied) {
+func (q *Quarantine) undenied(e *stream.Entry) mail.Position {
+	denied, ok := q.denied[e.Slot()]
+	if !ok || !e.Hearsay || !q.ledger.Holds(e, denied) {
 		return e.Head
 	}
-	last, _ := r.ledger.Position(e, max(denied.Number-1, owed(e.Record()).Head.Number))
+	last, _ := q.ledger.Position(e, max(denied.Number-1, owed(e.Record()).Head.Number))
 	return last
 }
 
 // pursue drops an inbox's hearsay that has been disowned, and makes way for the true mail, or else asks about the rest.
-// What is left must have a live certificate first. Nobody could copy a report whose head has none, so the key could never be closed.
-func (r *Repair) pursue(e *stream.Entry) {
+// What is left must have a live certificate first. Nobody could copy a report whose head has none, so the key could
+// never be closed.
+func (q *Quarantine) pursue(e *stream.Entry) {
 	rest := e.Record()
-	rest.Head, rest.Hearsay, rest.Firsthand = r.undenied(e), false, mail.Position{}
-	if rest.Head == e.Head || rest.Head.Number > 0 && !r.fresh(rest, r.env.Now) {
-		r.Question(e.Stream, rest.Head)
+	rest.Head, rest.Hearsay, rest.Firsthand = q.undenied(e), false, mail.Position{}
+	if rest.Head == e.Head || rest.Head.Number > 0 && !q.fresh(rest, q.env.Now) {
+		q.hooks.Question(e.Stream, rest.Head)
 		return
 	}
-	r.env.Log.Warn("dropping mail that was certified with an expired key, since its source disowns it", "slot", e.Slot(), "after", rest.Head.Number)
-	r.ledger.Set(e.Slot(), rest)
+	q.env.Log.Warn("dropping mail that was certified with an expired key, since its source disowns it", "slot", e.Slot(), "after", rest.Head.Number)
+	q.ledger.Set(e.Slot(), rest)
 }
 
-// Disowned takes the word of a quorum of a stream's source, that the chain which passes a position has a rival beyond a number.
-func (r *Repair) Disowned(name mail.Stream, asked mail.Position, beyond uint64) {
-	live := r.ledger.Get(mail.Inbox, name)
-	if !live.Hearsay || !r.ledger.Holds(live, asked) || beyond >= min(asked.Number, r.undenied(live).Number) || !r.based() {
+// Disowned takes the word of a quorum of a stream's source, that the chain which passes a position has a rival beyond a
+// number.
+func (q *Quarantine) Disowned(name mail.Stream, asked mail.Position, beyond uint64) {
+	live := q.ledger.Get(mail.Inbox, name)
+	if !live.Hearsay || !q.ledger.Holds(live, asked) || beyond >= min(asked.Number, q.undenied(live).Number) || !q.based() {
 		return
 	}
-	if denied, known := r.ledger.Position(live, beyond+1); known {
-		r.denied[live.Slot()] = denied
-		r.pursue(live)
+	if denied, known := q.ledger.Position(live, beyond+1); known {
+		q.denied[live.Slot()] = denied
+		q.pursue(live)
 	}
 }

@@ -9,16 +9,19 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A closing state must be able to hold a mark whose evidence has expired since it was stored, or one member's could stop a
-// handover. But whoever has kept that key can forge such evidence. So it is in doubt, and by itself destroys nothing.
+// A closing state must be able to hold a mark whose evidence has expired since it was stored, or one member's could
+// stop a handover. But whoever has kept that key can forge such evidence. So it is in doubt, and by itself destroys
+// nothing.
 //
-// There is one rule, for each box by itself: the state must satisfy the reports of all but a third of the members. Whatever a quorum has signed for is in one
-// of those, since over a third are honest and have signed. A state satisfies a report if it keeps all of its mail, or if what it drops is owed to nobody. That is so if the report has it
-// only as hearsay, or if over a third of the members have seen live evidence against it, since one of those is honest.
+// There is one rule, for each box by itself: the state must satisfy the reports of all but a third of the members.
+// Whatever a quorum has signed for is in one of those, since over a third are honest and have signed. A state satisfies
+// a report if it keeps all of its mail, or if what it drops is owed to nobody. That is so if the report has it only as
+// hearsay, or if over a third of the members have seen live evidence against it, since one of those is honest.
 //
-// The honest members' reports are enough for that. They have seen only one chain certified. And over a third of the members are
-// honest and signed for each message of an outbox, so either all of those have released it or one still holds it. If the section
-// at the far end is captured, and has told them different things, it may take every member's report.
+// The honest members' reports are enough for that. They have seen only one chain certified. And over a third of the
+// members are honest and signed for each message of an outbox, so either all of those have released it or one still
+// holds it. If the section at the far end is captured, and has told them different things, it may take every member's
+// report.
 
 // Scales weigh the records of one box by that rule. Package model searches it.
 type Scales struct {
@@ -32,7 +35,8 @@ type Scales struct {
 	Lapsed func(*stream.Record) bool
 }
 
-// destroys reports whether a record's attested mark does away with mail of another: by releasing it, or by being its rival.
+// destroys reports whether a record's attested mark does away with mail of another: by releasing it, or by being its
+// rival.
 func destroys(ledger *stream.Ledger, record, old *stream.Record) bool {
 	if old.Box == mail.Inbox {
 		return ledger.Records.Misses(record, old.Head)
@@ -137,12 +141,14 @@ func (s Scales) founded(reported []*stream.Record) []*stream.Record {
 	return founded
 }
 
-// needed is how many reports a state must satisfy. That is a quorum, or one less if the roster divides by three. Exactly a third
-// could otherwise be too few to witness a receipt and too many to leave out, and then no state would do.
+// needed is how many reports a state must satisfy. That is a quorum, or one less if the roster divides by three.
+// Exactly a third could otherwise be too few to witness a receipt and too many to leave out, and then no state would
+// do.
 func (s Scales) needed() int { return len(s.Roster) - s.Roster.Witnesses() + 1 }
 
 // Weigh counts the reports' records of one box that a state's satisfies, and says whether they are enough.
-// The members that the operator has given up, and that have not reported, count if those that it does not satisfy are on branches of their own, with no accepted mail.
+// The members that the operator has given up, and that have not reported, count if those that it does not satisfy are
+// on branches of their own, with no accepted mail.
 func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp int) (satisfied int, enough bool) {
 	for _, old := range reported {
 		switch {
@@ -157,7 +163,8 @@ func (s Scales) Weigh(state *stream.Record, reported []*stream.Record, givenUp i
 	return satisfied, satisfied+givenUp >= s.needed() && s.Ledger.Records.Covers(state, s.Root)
 }
 
-// Choose returns the record that satisfies the most of the reports' records, whose bodies must all be on the disk. It returns nil if that is too few.
+// Choose returns the record that satisfies the most of the reports' records, whose bodies must all be on the disk. It
+// returns nil if that is too few.
 func (s Scales) Choose(reported []*stream.Record, givenUp int) (best *stream.Record) {
 	most := 0
 	for _, record := range s.choices(s.founded(reported)) {
@@ -168,7 +175,8 @@ func (s Scales) Choose(reported []*stream.Record, givenUp int) (best *stream.Rec
 	return best
 }
 
-// choices returns, for each attested mark among the reports' records of a box, their join as far as it goes with that mark. The furthest comes first.
+// choices returns, for each attested mark among the reports' records of a box, their join as far as it goes with that
+// mark. The furthest comes first.
 func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 	furthest := slices.DeleteFunc(slices.Clone(reported), (*stream.Record).Empty)
 	slices.SortStableFunc(furthest, func(a, b *stream.Record) int { return cmp.Compare(b.Attested().Number, a.Attested().Number) })

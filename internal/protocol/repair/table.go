@@ -12,33 +12,29 @@ import (
 // section's key, and its body is the key that it names. The table takes in both as they come, whatever
 // the copy is for, since a quorum has signed them. So a copy has only to ask until the table holds them.
 
-func (r *Repair) tableIn(state quorum.Hash) table.Tree {
-	return table.Tree{Store: r.trees, Root: state}
-}
-
 // tryEntry is try for an entry of the table.
-func (r *Repair) tryEntry(c *Copy, w *want) error {
+func (im *importer) tryEntry(c *Copy, w *want) error {
 	coverSuffices := c.Purpose != Proposal && c.Purpose != Adopt && c.Purpose != AdoptTable
 	switch {
-	case coverSuffices && r.tableIn(c.From).Covers(*w.entry):
+	case coverSuffices && im.tableIn(c.From).Covers(*w.entry):
 		return nil
 	case c.Purpose == Cover:
 		return errUncovered
-	case r.lacksKey(w):
+	case im.lacksKey(w):
 		return errLacking
 	}
 	return nil
 }
 
 // lacksKey reports whether a want waits for the source to show a key: its entry's, or the one behind its evidence.
-func (r *Repair) lacksKey(w *want) bool {
+func (im *importer) lacksKey(w *want) bool {
 	if w.entry != nil {
-		return !r.atlas.Table.Holds(*w.entry)
+		return !im.atlas.Table.Holds(*w.entry)
 	}
 	if w.shown == nil || w.shown.Attestation == nil {
 		return false
 	}
-	_, err := r.atlas.Table.Admit(w.key())
+	_, err := im.atlas.Table.Admit(w.key())
 	return errors.Is(err, table.ErrUnlisted)
 }
 
@@ -51,13 +47,13 @@ func (w *want) key() chain.Ref {
 }
 
 // storeKeys takes a source's proof, and counts the keys that a copy no longer lacks.
-func (r *Repair) storeKeys(c *Copy, proof *table.Proof) (got haul) {
+func (im *importer) storeKeys(c *Copy, proof *table.Proof) (got haul) {
 	if len(proof.Keys) == 0 {
 		return got
 	}
-	before := len(r.lackedKeys(c))
-	r.atlas.TakeListed(proof)
-	got.whole = before - len(r.lackedKeys(c))
+	before := len(im.lackedKeys(c))
+	im.atlas.TakeListed(proof)
+	got.whole = before - len(im.lackedKeys(c))
 	got.keys, got.bytes = got.whole, got.whole*keyBytes
 	return got
 }
@@ -66,10 +62,10 @@ func (r *Repair) storeKeys(c *Copy, proof *table.Proof) (got haul) {
 const keyBytes = 1 << 10
 
 // lackedKeys returns the IDs of the keys that a copy's wants wait for, each once.
-func (r *Repair) lackedKeys(c *Copy) (ids []quorum.Hash) {
+func (im *importer) lackedKeys(c *Copy) (ids []quorum.Hash) {
 	seen := map[quorum.Hash]bool{}
 	for _, w := range c.wants {
-		if w.awaitsKey() && !seen[w.key().ID] && r.lacksKey(w) {
+		if w.awaitsKey() && !seen[w.key().ID] && im.lacksKey(w) {
 			seen[w.key().ID], ids = true, append(ids, w.key().ID)
 		}
 	}

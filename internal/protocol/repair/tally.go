@@ -16,14 +16,14 @@ import (
 const manyBoxes = 64
 
 // withTallies returns a state whose tallies also count so many messages for each of some recipients.
-func (r *Repair) withTallies(state quorum.Hash, forgotten map[address.Address]uint64) (quorum.Hash, error) {
+func (s *States) withTallies(state quorum.Hash, forgotten map[address.Address]uint64) (quorum.Hash, error) {
 	var tallies []merkle.Record
 	for recipient, messages := range forgotten {
 		key := stream.KeyOf(stream.SlotOf(mail.Inbox, stream.TallyOf(recipient)))
-		value, err := r.trees.Get(state, key)
+		value, err := s.trees.Get(state, key)
 		lasts := len(value) > 0
 		if err == nil && !lasts {
-			lasts, err = r.lasts(state, recipient)
+			lasts, err = s.lasts(state, recipient)
 		}
 		if err != nil {
 			return state, err
@@ -35,14 +35,14 @@ func (r *Repair) withTallies(state quorum.Hash, forgotten map[address.Address]ui
 		}
 	}
 	slices.SortFunc(tallies, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
-	return r.trees.Update(state, tallies)
+	return s.trees.Update(state, tallies)
 }
 
 // lasts reports whether a recipient takes room for good already, as one does that lists a device. Only such a one
 // gets a tally, so that identities which are used once leave nothing behind.
-func (r *Repair) lasts(state quorum.Hash, recipient address.Address) (lasts bool, err error) {
+func (s *States) lasts(state quorum.Hash, recipient address.Address) (lasts bool, err error) {
 	boxes, nearby := 0, stream.Range(recipient.Prefix(chain.MaxDepth))
-	whole := r.trees.Compare(quorum.Hash{}, state, nearby, func(d merkle.Difference) bool {
+	whole := s.trees.Compare(quorum.Hash{}, state, nearby, func(d merkle.Difference) bool {
 		box, _ := stream.ParseRecord(d.Key, d.To)
 		boxes++
 		lasts = boxes == manyBoxes || box.Stream.Epoch() == 0 && box.Stream.Owner(box.Box) == recipient

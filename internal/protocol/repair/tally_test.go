@@ -40,7 +40,7 @@ func TestOnlyARecipientThatLastsGetsATally(t *testing.T) {
 				ledger.Set(box.Slot(), box)
 			}
 			state, _ := ledger.Versions.Commit()
-			r := &Repair{ledger: ledger, trees: ledger.Versions.Trees()}
+			r := &States{view: &view{ledger: ledger, trees: ledger.Versions.Trees()}}
 			root, err := r.Prune(state, address.Prefix{}, network.Founded.Add(1000*time.Hour))
 			tally := r.recordIn(root, stream.SlotOf(mail.Inbox, stream.TallyOf(recipient)))
 			if err != nil || tally.Released.Number != c.want {

@@ -43,7 +43,7 @@ func branches(box mail.Box) (*stream.Ledger, []*stream.Record) {
 func TestAUnionCoversEveryReport(t *testing.T) {
 	for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
 		ledger, records := branches(box)
-		r, key := &Repair{ledger: ledger, trees: ledger.Versions.Trees()}, stream.KeyOf(records[0].Slot())
+		r, key := &States{view: &view{ledger: ledger, trees: ledger.Versions.Trees()}}, stream.KeyOf(records[0].Slot())
 		trees := make([]quorum.Hash, len(records))
 		for i, record := range records {
 			trees[i], _ = r.trees.Update(quorum.Hash{}, []merkle.Record{{Key: key, Value: wire.Encode(record)}})

@@ -10,7 +10,7 @@ const vetBatch = 64
 
 // vet checks the senders' signatures in the first few pieces together, since most pieces have only one.
 // It returns how many pieces it has been through, which is at least one.
-func (r *Repair) vet(wants map[stream.Slot]*want, pieces []peer.Piece) (count int) {
+func (im *importer) vet(wants map[stream.Slot]*want, pieces []peer.Piece) (count int) {
 	var updates []*stream.Update
 	for messages := 0; count < len(pieces) && messages < vetBatch; count++ {
 		if w, ok := wants[pieces[count].Slot]; ok && w.proved {
@@ -19,13 +19,13 @@ func (r *Repair) vet(wants map[stream.Slot]*want, pieces []peer.Piece) (count in
 			messages += len(run)
 		}
 	}
-	r.ledger.Signatures.Vet(updates...)
+	im.ledger.Signatures.Vet(updates...)
 	return count
 }
 
 // vetWants is vet for what the first few wants are about to check: their top ranks, and the messages that came with
 // their evidence.
-func (r *Repair) vetWants(c *Copy, wants []*want) (count int) {
+func (im *importer) vetWants(c *Copy, wants []*want) (count int) {
 	if c.trusted() || c.Purpose == Scan {
 		return len(wants)
 	}
@@ -44,6 +44,6 @@ func (r *Repair) vetWants(c *Copy, wants []*want) (count int) {
 		}
 		updates, signatures = append(updates, update), signatures+len(update.Messages)
 	}
-	r.ledger.Signatures.Vet(updates...)
+	im.ledger.Signatures.Vet(updates...)
 	return count
 }

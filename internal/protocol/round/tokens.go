@@ -21,7 +21,7 @@ type tokens struct {
 
 // tokensFor returns those that a new round names, or nil if nobody has changed its token.
 func (r *Rounds) tokensFor(own *atlas.Section) []peer.Token {
-	r.Fenced(r.env.Self.Key, &peer.Fenced{Key: own.Ref, Token: r.repair.UseToken()})
+	r.Fenced(r.env.Self.Key, &peer.Fenced{Key: own.Ref, Token: r.repair.Fence.UseToken()})
 	named := r.tokens.bySeat[:len(own.Roster)]
 	if !slices.ContainsFunc(named, func(token peer.Token) bool { return token != peer.Token{} }) {
 		return nil
@@ -46,10 +46,10 @@ func (r *Rounds) checkToken(coordinator quorum.PublicKey, m *peer.Propose) bool 
 		return true
 	}
 	named := m.Token(r.atlas.Own().Roster.Seat(r.env.Self.Key))
-	if token := r.repair.UseToken(); named != token {
+	if token := r.repair.Fence.UseToken(); named != token {
 		r.env.Send(chain.Contact{Key: coordinator}, &peer.Fenced{Key: m.Key, Token: token})
 	}
-	return r.repair.Honours(named)
+	return r.repair.Fence.Honours(named)
 }
 
 // outdated notes that a voter has retired the token that a round names. If the round cannot do without such voters, it is made again.

@@ -17,7 +17,7 @@ import (
 
 // A box leaves the section's state only at a handover, and leaves nothing of its own behind. The horizon stands for
 // all that have left. The invariant: an outbox that is dated before the horizon, and that the root of the section's
-// key lacks, is never written again. Package closing chooses the boxes, and repair.Prune takes them out.
+// key lacks, is never written again. Package closing chooses the boxes, and repair.States.Prune takes them out.
 
 // HorizonKey is the horizon's place in the tree of a section's state. A section that has closed nothing has none.
 var HorizonKey = merkle.Key{2}

@@ -7,7 +7,7 @@ import (
 
 // A reader learns how much mail it has missed from the sum of its inboxes' releases. So the inboxes that a section
 // forgets leave their sum behind, as the release of one further inbox: the recipient's tally. A tally has no sender
-// and no date. Only a root changes it (repair.Prune), so it needs no evidence, and no update may write to it.
+// and no date. Only a root changes it (repair.States.Prune), so it needs no evidence, and no update may write to it.
 
 // TallyOf names a recipient's tally.
 func TallyOf(recipient address.Address) mail.Stream {

@@ -16,13 +16,13 @@ type Remainder struct {
 }
 
 // Remainder compares a member's frozen state with the closing state. It returns nil if the node lacks either.
-func (r *Repair) Remainder(frozen, closing quorum.Hash, scope address.Prefix) *Remainder {
+func (o *Orphans) Remainder(frozen, closing quorum.Hash, scope address.Prefix) *Remainder {
 	rest := new(Remainder)
-	whole := r.trees.Compare(closing, frozen, stream.Range(scope), func(d merkle.Difference) bool {
+	whole := o.trees.Compare(closing, frozen, stream.Range(scope), func(d merkle.Difference) bool {
 		closed, _ := stream.ParseRecord(d.Key, d.From)
 		own, _ := stream.ParseRecord(d.Key, d.To)
 		trimToOwed(own, closed)
-		if own.Held() > 0 && (orphaned(&own.Summary, &closed.Summary) || !r.ledger.Records.Covers(closed, own)) {
+		if own.Held() > 0 && (orphaned(&own.Summary, &closed.Summary) || !o.ledger.Records.Covers(closed, own)) {
 			rest.keys = append(rest.keys, d.Key)
 		}
 		return len(rest.keys) <= maxSkipped
@@ -41,27 +41,39 @@ func (rest *Remainder) within(scope address.Prefix) []merkle.Key {
 }
 
 // Owes reports whether the node has mail under a prefix, in a remainder or as orphans.
-func (r *Repair) Owes(rest *Remainder, scope address.Prefix) bool {
+func (o *Orphans) Owes(rest *Remainder, scope address.Prefix) bool {
 	remains := rest == nil || len(rest.within(scope)) > 0
-	return remains && r.ledger.Totals.HasMail(scope) || r.HasOrphans(scope)
+	return remains && o.ledger.Totals.HasMail(scope) || o.anyUnder(scope)
 }
 
-// Estate returns the tree of that mail.
-func (r *Repair) Estate(rest *Remainder, scope address.Prefix) (quorum.Hash, error) {
+// Owed returns the tree of that mail.
+func (o *Orphans) Owed(rest *Remainder, scope address.Prefix) (quorum.Hash, error) {
 	if rest == nil {
-		return r.Mail(scope)
+		return o.allMail(scope)
 	}
-	all, err := r.ledger.Versions.Commit()
+	all, err := o.ledger.Versions.Commit()
 	if err != nil {
 		return all, err
 	}
-	records, err := r.trees.Find(all, rest.within(scope))
+	records, err := o.trees.Find(all, rest.within(scope))
 	if err != nil {
 		return all, err
 	}
-	root, err := r.trees.Update(quorum.Hash{}, records)
+	root, err := o.trees.Update(quorum.Hash{}, records)
 	if err != nil {
 		return root, err
 	}
-	return r.withOrphans(root, scope)
+	return o.addTo(root, scope)
+}
+
+// allMail is States.Commit without the table, and with the orphans.
+func (o *Orphans) allMail(scope address.Prefix) (quorum.Hash, error) {
+	all, err := o.ledger.Versions.Commit()
+	if err != nil {
+		return all, err
+	}
+	if all, err = o.trees.Graft(quorum.Hash{}, all, stream.Range(scope)); err != nil {
+		return all, err
+	}
+	return o.addTo(all, scope)
 }
