@@ -5,7 +5,7 @@ func pathAttacks() []mutant {
 	return []mutant{
 		{
 			"attack: junk in a forked proposal is kept",
-			"internal/protocol/outbox/outbox.go", "o.voidForks()", "",
+			"internal/protocol/outbox/outbox.go", "o.pending.voidForks()", "",
 			machines("AForkIsNoWayRound"), "forked afterwards: the outbox holds 1024",
 		},
 		{
@@ -15,7 +15,7 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: any receipt is progress",
-			"internal/protocol/outbox/errand.go", "after.Released.Number >= min(e.owed, after.Head.Number)", "true",
+			"internal/protocol/outbox/outbox.go", "after.Released.Number >= min(d.owed, after.Head.Number)", "true",
 			machines("ATrickleOfReceipts"), "the run took",
 		},
 		{
@@ -40,12 +40,12 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: a failed round leaves its errand in the window",
-			"internal/protocol/outbox/errand.go", "(!e.expecting() || !o.offerable(e, e.certificate))", "!o.offerable(e, e.certificate)",
+			"internal/protocol/outbox/coordinator.go", "(!d.expecting() || !c.offerable(d, d.certificate))", "!c.offerable(d, d.certificate)",
 			machines("ARoundThatFails"), "mail within the section got",
 		},
 		{
 			"attack: a forked run of any length can be offered",
-			"internal/protocol/outbox/offer.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= o.reach(entry).Number)",
+			"internal/protocol/outbox/offer.go", "&& a.Position.Number <= reach", "&& (entry.Forked || a.Position.Number <= v.reach(entry).Number)",
 			machines("AForkedRun"), "other mail for that section got",
 		},
 		{
@@ -55,12 +55,12 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: whatever is in an outbox skips the queue",
-			"internal/protocol/outbox/entrance.go", " && max(e.asked, entry.Released.Number) == entry.Head.Number", "",
+			"internal/protocol/outbox/admission.go", " && max(d.asked, entry.Released.Number) == entry.Head.Number", "",
 			machines("LongRunsLeaves"), "honest streams were accepted",
 		},
 		{
 			"attack: what was planted counts against the window",
-			"internal/protocol/outbox/errand.go", "min(e.weight, e.admitted)", "e.weight",
+			"internal/protocol/outbox/pending.go", "min(d.weight, d.admitted)", "d.weight",
 			machines("WhatIsPlanted"), "mail within the section got",
 		},
 		{
@@ -75,12 +75,12 @@ func pathAttacks() []mutant {
 		},
 		{
 			"attack: new calls take credit that is due to held ones",
-			"internal/protocol/outbox/forward.go", "s.remote() || o.Leaders.Leads() {", "s.remote() || o.Leaders.Leads() || o.credit.left() {",
+			"internal/protocol/outbox/forward.go", "s.remote() || f.Leaders.Leads() {", "s.remote() || f.Leaders.Leads() || f.limits.credit.left() {",
 			machines("TakesNoCreditAhead"), "was held has place",
 		},
 		{
 			"attack: a leader is blamed for what only goes along",
-			"internal/protocol/outbox/forward.go", "if s.overruled && s.leader", "if s.leader",
+			"internal/protocol/outbox/monitor.go", "if s.takenOver && s.leader", "if s.leader",
 			machines("NotBlamedForWhatGoes"), "1 leaders passed over",
 		},
 		{

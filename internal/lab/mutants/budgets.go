@@ -76,11 +76,11 @@ func probeBugs() []mutant {
 func offerBugs() []mutant {
 	return []mutant{{
 		"budget: a coordinator that offers without leave", "internal/protocol/outbox/retransmit.go",
-		"if !o.offers().Take(now, 1) {", "if false {",
+		"if !c.offers().Take(now, 1) {", "if false {",
 		inPackage("protocol/core", "OnlyLateCostAFew"), "late receipts",
 	}, {
-		"budget: a late receipt that earns offers", "internal/protocol/outbox/parcel.go",
-		"if !p.offer || p.errand", "if p.errand",
+		"budget: a late receipt that earns offers", "internal/protocol/outbox/attempt.go",
+		"if !at.offer || at.delivery", "if at.delivery",
 		inPackage("protocol/core", "OnlyLateCostAFew"), "late receipts",
 	}, {
 		"budget: a takeover that was needed earns nothing", "internal/protocol/outbox/retransmit.go",
@@ -88,7 +88,7 @@ func offerBugs() []mutant {
 		inPackage("protocol/core", "HasLostItsCoordinator"), "missing after 30 s",
 	}, {
 		"budget: a silent destination that has all the probes", "internal/protocol/outbox/retransmit.go",
-		" || now.Sub(r.offered[e.share.section]) < silence", " || silence < 0",
+		" || now.Sub(r.offered[d.share.section]) < silence", " || silence < 0",
 		inPackage("protocol/core", "OffersForOtherMail"), "of the 20 probes",
 	}, {
 		"budget: a silent destination that has many offers at once", "internal/protocol/outbox/retransmit.go",
@@ -96,27 +96,27 @@ func offerBugs() []mutant {
 		inPackage("protocol/core", "OffersForOtherMail"), "of the 20 probes",
 	}, {
 		"budget: no free first offer of accepted mail", "internal/protocol/outbox/turns.go",
-		"!e.faced || ", "",
+		"!d.faced || ", "",
 		inPackage("protocol/core", "InItsFirstLap"), "a member offered",
 	}, {
 		"budget: every offer of accepted mail is free", "internal/protocol/outbox/turns.go",
-		"!e.faced || !o.probed[k]", "true",
+		"!d.faced || !t.probed[k]", "true",
 		inPackage("protocol/core", "ADarkSectionAddsNoOffers"), "offers in a minute",
 	}, {
 		"budget: no probe for each kind of accepted mail", "internal/protocol/outbox/turns.go",
-		"!e.faced || !o.probed[k]", "!e.faced",
+		"!d.faced || !t.probed[k]", "!d.faced",
 		inPackage("protocol/core", "ProbesEachDestination"), "offers in ten laps",
 	}, {
 		"budget: takeovers that earn nothing under load", "internal/protocol/load/budget.go",
 		"Burst: 2, Owner: true", "Burst: 2",
 		inPackage("protocol/core", "HasLostItsCoordinator"), "missing after 30 s",
 	}, {
-		"budget: a stand-in that needs leave for accepted mail", "internal/protocol/outbox/parcel.go",
-		"Accepted: p.errand.kept", "Accepted: false",
+		"budget: a stand-in that needs leave for accepted mail", "internal/protocol/outbox/attempt.go",
+		"Accepted: at.delivery.kept", "Accepted: false",
 		inPackage("protocol/core", "LoadedStandIns"), "missing after 30 s",
 	}, {
 		"budget: takeovers that cost nothing", "internal/protocol/outbox/turns.go",
-		"o.takeovers.Take(o.Env.Now, 1)", "",
+		"t.takeovers.Take(t.Env.Now, 1)", "",
 		inPackage("protocol/core", "ADarkSectionAddsNoOffers"), "offers in a minute",
 	}}
 }

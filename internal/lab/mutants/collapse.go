@@ -4,31 +4,31 @@ package main
 func collapseBugs() []mutant {
 	return []mutant{{
 		"collapse: a whole backlog for the deputy", "internal/protocol/outbox/forward.go",
-		"if !o.Env.Loaded() || o.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
+		"if !f.Env.Loaded() || f.Leaders.Leads() || s.forwards == maxForwards {", "if s != nil {",
 		inPackage("protocol/core", "MovesALittleAtATimeToo"), "it gave the deputy",
 	}, {
 		"collapse: a handover that waits out a backoff that has ended", "internal/protocol/agreement/agreement.go",
 		"a.delay = extra", "a.delay = max(a.delay, extra)",
 		inPackage("protocol/core", "AHandoverWaitsOutNo"), "still sealed",
 	}, {
-		"collapse: a former leader that serves its backlog", "internal/protocol/outbox/entrance.go",
-		"o.abdicate()", "",
+		"collapse: a former leader that serves its backlog", "internal/protocol/outbox/forward.go",
+		"f.stepDown()", "",
 		inPackage("protocol/core", "NoLongerLeads"), "it passed on",
 	}, {
 		"collapse: leaving a leader that is only behind", "internal/protocol/leader/leader.go",
 		" && !l.behind(h)", "",
 		inPackage("protocol/core", "AtWorkButFarBehind"), "followed another member",
 	}, {
-		"collapse: an early turn for every call", "internal/protocol/outbox/forward.go",
-		"case o.offers().Take(o.Env.Now, 1):", "case true:",
+		"collapse: an early turn for every call", "internal/protocol/outbox/coordinator.go",
+		"case c.offers().Take(c.Env.Now, 1):", "case true:",
 		inPackage("protocol/core", "DoNotAllOffer"), "before their turns began",
 	}, {
 		"collapse: offers that earn no more", "internal/protocol/outbox/retransmit.go",
-		"o.offers().Earn(o.Env.Now, max(earned, alike))", "_ = alike",
+		"c.offers().Earn(c.Env.Now, max(earned, alike))", "_ = alike",
 		inPackage("protocol/core", "AWindowOfLostParcels"), "calls were served",
 	}, {
 		"collapse: a window for each member in an outage", "internal/protocol/outbox/forward.go",
-		"!o.Rounds.MayProbe() || ", "",
+		"!f.Rounds.MayProbe() || ", "",
 		inPackage("protocol/core", "EachFillAWindow"), "by itself",
 	}, {
 		"collapse: a handover timed by a follower's lag", "internal/protocol/env/slack.go",

@@ -16,8 +16,8 @@ func floodMutants() []mutant {
 		"(short || o.crowded[section])", "short",
 		machines("AThousandFreshIdentities"), "the strangers have|stranger \\d+",
 	}, {
-		"floods: a whole run for whoever has any room", "internal/protocol/outbox/entrance.go",
-		"fit := o.outlook.Fit(o.askedAt(s), fresh)", "fit := len(fresh)",
+		"floods: a whole run for whoever has any room", "internal/protocol/outbox/admission.go",
+		"fit := ad.limits.outlook.Fit(ad.askedAt(s), fresh)", "fit := len(fresh)",
 		machines("KnownSendersCannot"), "a sleeper's run got",
 	}, {
 		"floods: inboxes that never turn mail away", space,
@@ -33,7 +33,7 @@ func floodMutants() []mutant {
 		machines("ABlockRefuses"), "the reader got",
 	}, {
 		"floods: mail that is turned away opens the breaker", "internal/protocol/outbox/inquiry.go",
-		"e.admitted = 0", "",
+		"d.admitted = 0", "",
 		machines("TurnedAwayOpensNo"), "the friend",
 	}, {
 		"floods: an answer that lapses in the queue", "internal/protocol/outbox/inquiry.go",
@@ -41,11 +41,11 @@ func floodMutants() []mutant {
 		machines("AnAnswerOutlasts"), "inquiries",
 	}, {
 		"floods: a relay's word that a parcel was turned away", "internal/protocol/outbox/inquiry.go",
-		"p, ok := o.parcels[m.Token]", "p, ok := o.parcels[m.Token]\n\tif ok && !p.inquiry {\n\t\tp.offer = true\n\t}",
+		"at, ok := o.attempts.byToken[m.Token]", "at, ok := o.attempts.byToken[m.Token]\n\tif ok && !at.inquiry {\n\t\tat.offer = true\n\t}",
 		machines("ARelayCannotTake"), "was accepted",
 	}, {
 		"floods: inquiring always of one member", "internal/protocol/outbox/inquiry.go",
-		"members[o.Env.Rand.IntN(len(members))]", "members[0]",
+		"members[ad.Env.Rand.IntN(len(members))]", "members[0]",
 		machines("OneMemberOfTheDestination"), "the friend",
 	}, {
 		"floods: answering anyone's inquiry", "internal/protocol/inbox/room.go",
@@ -60,8 +60,8 @@ func floodMutants() []mutant {
 		"a.opens(sender, a.part()/4)", "a.opens(sender, a.part())",
 		machines("OneMemberCannotKeepKnown"), "the known sender",
 	}, {
-		"disks: a full disk takes more outboxes", "internal/protocol/outbox/entrance.go",
-		"case o.Space.DiskFull:", "case false:",
+		"disks: a full disk takes more outboxes", "internal/protocol/outbox/validate.go",
+		"case v.Space.DiskFull:", "case false:",
 		machines("WhoseDisksAreFull"), "out of the full section",
 	}, {
 		"disks: a closing state that does not fit", "internal/protocol/handover/reviewer.go",
@@ -81,11 +81,11 @@ func floodMutants() []mutant {
 		inPackage("daemon/store", "LostItsEnd"), "the store opens with",
 	}, {
 		"floods: keeping the bodies of a fork", "internal/protocol/outbox/outbox.go",
-		"o.voidForks()", "",
+		"o.pending.voidForks()", "",
 		machines("BodiesOfAForkedOutbox"), "the outbox holds",
 	}, {
-		"floods: any number of outboxes", "internal/protocol/outbox/entrance.go",
-		"entry.Empty() && !o.Space.MayOpen(entry.Stream.Sender)", "false",
+		"floods: any number of outboxes", "internal/protocol/outbox/validate.go",
+		"entry.Empty() && !v.Space.MayOpen(entry.Stream.Sender)", "false",
 		machines("FreshIdentitiesCannotKeep"), "strangers have opened",
 	}, {
 		"floods: anyone's rule for a mailbox", "mail/rule.go",

@@ -4,7 +4,7 @@ package main
 func darkBugs() []mutant {
 	return []mutant{{
 		"dark: every offer goes by the relays", "internal/protocol/outbox/search.go",
-		"if !p.withheld {", "if true {",
+		"if !at.withheld {", "if true {",
 		inPackage("protocol/core", "OneOfferForEachDarkSection"), "turns cost",
 	}, {
 		"dark: every question of a turn is of the widest", "internal/protocol/outbox/search.go",
@@ -29,11 +29,11 @@ func hotBugs() []mutant {
 		inPackage("protocol/core", "AHotSectionShares"), "not just its share",
 	}, {
 		"hot: a source keeps a lane that loses its parcels", "internal/protocol/outbox/lanes.go",
-		"o.drawLane(), changed", "l.number, changed",
+		"ls.draw(), changed", "l.number, changed",
 		inPackage("protocol/core", "LeavesAHelper"), "the same helper",
 	}, {
 		"hot: a queue is taken for loss", "internal/protocol/outbox/retransmit.go",
-		"if o.queued(e) {", "if false {",
+		"if c.lanes.queued(d) {", "if false {",
 		inPackage("protocol/core", "AQueueAtAHelper"), "offers after",
 	}, {
 		"hot: a helper can hold a parcel for good", "internal/protocol/outbox/lanes.go",

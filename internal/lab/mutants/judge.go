@@ -52,8 +52,8 @@ func judgeMutants() []mutant {
 		" && s.Lapsed(record)", "",
 		machines("TestAMemberLetsAStateTakeBack"), "it votes: true",
 	}, {
-		"judge: nothing before a receipt, bare or not, comes from the call", "internal/protocol/outbox/parcel.go",
-		"m.Messages = e.withEarlier(g.after, m.Messages)", "",
+		"judge: nothing before a receipt, bare or not, comes from the call", "internal/protocol/outbox/attempt.go",
+		"m.Messages = d.withEarlier(r.after, m.Messages)", "",
 		machines("TestNothingIsAcceptedOnAReceiptInDoubt"), "no more receipts",
 	}, {
 		"judge: a drain that does not name what is withheld", "internal/protocol/mailbox/reader.go",

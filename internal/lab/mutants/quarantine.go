@@ -53,7 +53,7 @@ func quarantineMutants() []mutant {
 		machines("TestMailThatItsSourceHasForgotten"), "a reader gets",
 	}, {
 		"orphans: handed back without a ration", "internal/protocol/outbox/resend.go",
-		"o.hosts.resends.Charge(o.Env.Now, payer, 1)", "",
+		"o.validator.hosts.resends.Charge(o.Env.Now, payer, 1)", "",
 		machines("TestMailThatIsHandedBackIsChecked"), "it has opened",
 	}, {
 		"orphans: a reserve offers its own section nothing", "internal/protocol/handoff/giver.go",

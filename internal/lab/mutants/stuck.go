@@ -12,7 +12,7 @@ func stuckBugs() []mutant {
 		inPackage("protocol/core", "CopiesNoOverfullOutbox"), "it has copied",
 	}, {
 		"offering one branch under another's certificate", "internal/protocol/outbox/offer.go",
-		"useful && o.Ledger.Holds(entry, a.Position)", "useful",
+		"useful && v.Ledger.Holds(entry, a.Position)", "useful",
 		inPackage("protocol/core", "ForAnotherBranchOpensNoBreaker"), "in ten minutes",
 	}, {
 		"passing a call from leader to leader for ever", "internal/protocol/outbox/forward.go",
@@ -20,7 +20,7 @@ func stuckBugs() []mutant {
 		inPackage("protocol/core", "ToAndFro"), "in five minutes",
 	}, {
 		"believing for ever that a leader is crowded", "internal/protocol/outbox/forward.go",
-		" && len(o.credit.open) > leastCredit", "",
+		" && len(f.limits.credit.open) > leastCredit", "",
 		inPackage("protocol/core", "SaysCrowdedToBusyMembers"), "never come to rest",
 	}, {
 		"holding proposals back by times from an overload", "internal/protocol/round/panel.go",
@@ -28,11 +28,11 @@ func stuckBugs() []mutant {
 		inPackage("protocol/core", "RoundsArePromptAgain"), "no certificate",
 	}, {
 		"a backlog that waits for the next lap", "internal/protocol/outbox/receipt.go",
-		"o.goOn(o.destination(e))", "",
+		"r.turns.goOn(r.destination(d))", "",
 		inPackage("protocol/core", "ABacklogLeaves"), "messages have arrived",
 	}, {
 		"a turn that is fixed by the lag of one moment", "internal/protocol/outbox/turns.go",
-		" && 3*step > 2*o.step", "",
+		" && 3*step > 2*t.dispatcher.turnStep", "",
 		inPackage("protocol/core", "ByALagThatHasPassed"), "has had no turn",
 	}}
 }
@@ -85,7 +85,7 @@ func acceptanceBugs() []mutant {
 		inPackage("protocol/core", "CopiedOnlyWithItsCertificate"), "another branch",
 	}, {
 		"kept: certifying it again only with what has been added", "internal/protocol/outbox/offer.go",
-		"o.reach(entry), entry.Forked || e.kept", "o.reach(entry), entry.Forked",
+		"c.reach(entry), entry.Forked || d.kept", "c.reach(entry), entry.Forked",
 		inPackage("protocol/core", "AFurtherMessageAfterAHandover"), "0 of the destination",
 	}, {
 		"kept: carrying only with a seat", "internal/protocol/outbox/turns.go",
@@ -97,7 +97,7 @@ func acceptanceBugs() []mutant {
 		inPackage("protocol/core", "SurvivorsCarry"), "have the accepted messages",
 	}, {
 		"kept: a large outbox that waits for the throttle", "internal/protocol/outbox/turns.go",
-		"if stuck := !free || e.refused || !serving; e.kept && stuck && o.carryKept(e) {", "if !free || !serving && false {\nreturn false\n} else if false {",
+		"if stuck := !free || d.refused || !serving; d.kept && stuck && t.coordinator.carryKept(d) {", "if !free || !serving && false {\nreturn false\n} else if false {",
 		inPackage("protocol/core", "ALargeOutboxIsTakenOver"), "after 30 s",
 	}, {
 		"kept: a second round that holds up new mail", "internal/protocol/outbox/kept.go",
@@ -105,7 +105,7 @@ func acceptanceBugs() []mutant {
 		inPackage("protocol/core", "ASecondRoundHoldsUp"), "shares the second round",
 	}, {
 		"kept: queueing among what is merely held", "internal/protocol/outbox/turns.go",
-		"interleave(errands, func(e *errand) bool { return e.kept })", "",
+		"interleave(deliveries, func(d *pendingDelivery) bool { return d.kept })", "",
 		inPackage("protocol/core", "GoesAheadOf"), "still wait after",
 	}, {
 		"kept: waiting for a round that cannot end", "internal/protocol/outbox/turns.go",
@@ -121,7 +121,7 @@ func acceptanceBugs() []mutant {
 		inPackage("protocol/core", "ARecordThatWasNotChecked"), "no handover",
 	}, {
 		"kept: no pieces for a destination that is throttled", "internal/protocol/outbox/inquiry.go",
-		"o.offerPiece(p.errand, from)", "_ = from",
+		"o.coordinator.offerPiece(at.delivery, from)", "_ = from",
 		inPackage("protocol/core", "ALargeRunReaches"), "after 30 s",
 	}}
 }

@@ -36,17 +36,17 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Forward:
 		n.path.outbox.Forward(from, m)
 	case *peer.Deferred:
-		n.path.outbox.Deferred(from, m)
+		n.path.outbox.Forwarder.Deferred(from, m)
 	case *peer.Accepted:
-		n.path.outbox.Accepted(from, m)
+		n.path.outbox.Forwarder.Accepted(from, m)
 	case *peer.Delivered:
-		n.path.outbox.Delivered(from, m)
+		n.path.outbox.Receipts.Delivered(from, m)
 	case *peer.Greeting:
-		n.path.outbox.Greeting(from, m)
+		n.path.outbox.CertificateAsked(from, m)
 	case *peer.Certified:
 		n.path.inbox.Certified(from, m)
 	case *peer.Receipt:
-		n.path.outbox.Receipted(from, m)
+		n.path.outbox.Receipts.Receipted(from, m)
 	case *peer.Room:
 		n.path.outbox.Room(from, m)
 	case *peer.Disowned:

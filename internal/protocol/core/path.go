@@ -113,7 +113,7 @@ func (p *messagePath) release(from quorum.PublicKey, m *peer.Release) {
 	if m.Box == mail.Inbox {
 		p.mailbox.Acknowledged(from, m)
 	} else {
-		p.outbox.Release(from, m)
+		p.outbox.Receipts.Release(from, m)
 	}
 }
 
@@ -132,7 +132,7 @@ func (p *messagePath) recertify(to address.Address, m *peer.Recertify) {
 func (p *messagePath) recertified(from quorum.PublicKey, m *peer.Recertified) {
 	switch a := &m.Attestation; {
 	case a.Box == mail.Inbox:
-		p.outbox.ReceiptRepeated(from, a)
+		p.outbox.Receipts.Repeated(from, a)
 		p.inbox.Receipted(from, a)
 	case a.ByNeighbour():
 		p.outbox.NeighbourCertified(from, a)

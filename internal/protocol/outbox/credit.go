@@ -8,9 +8,11 @@ import (
 )
 
 // A leader is one process, and on a full machine it gets no more of the CPU than any other. If every waiting call went
-// to it, and every copy that an impatient client makes, it would have none left for the mail. So the backlog stays with the members.
+// to it, and every copy that an impatient client makes, it would have none left for the mail. So the backlog stays with
+// the members.
 
-// A member's credit falls by one for each send that has to wait at the leader, and rises by one for each that does not. On full machines it starts at firstCredit.
+// A member's credit falls by one for each send that has to wait at the leader, and rises by one for each that does not.
+// On full machines it starts at firstCredit.
 const leastCredit, firstCredit, mostCredit = 2, 12, 512
 
 // credit limits the sends that a member has with its leader, and that are not yet accepted.
@@ -26,7 +28,8 @@ type credit struct {
 	freed bool  // one of them may have credit, since they were last looked at
 }
 
-// backlog counts the sends that wait at the leader behind one breaker, and those that have gone since the last was passed on.
+// backlog counts the sends that wait at the leader behind one breaker, and those that have gone since the last was
+// passed on.
 type backlog struct{ waiting, gone int }
 
 func newCredit() credit { return credit{limit: mostCredit, blocked: map[address.Prefix]*backlog{}} }
@@ -48,7 +51,8 @@ func (c *credit) narrow() { c.limit = max(min(c.limit, len(c.open)-1), leastCred
 // restart is for a new leader on full machines, which has yet to show how much it can take.
 func (c *credit) restart() { c.limit = min(c.limit, firstCredit) }
 
-// strain takes back the credit that is not in use when the machine becomes full. It was earned while the leader had time for any amount.
+// strain takes back the credit that is not in use when the machine becomes full. It was earned while the leader had
+// time for any amount.
 func (c *credit) strain(strained bool) {
 	if strained && !c.strained {
 		c.limit = min(c.limit, max(len(c.open), firstCredit))

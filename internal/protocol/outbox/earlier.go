@@ -24,8 +24,8 @@ func (o *Outbox) earlier(entry *stream.Entry, run []mail.Message) []mail.Message
 }
 
 // withEarlier returns some of an outbox's messages, after those beyond a number that only a waiting call has.
-func (e *errand) withEarlier(after uint64, run []mail.Message) []mail.Message {
-	for _, s := range e.sends {
+func (d *pendingDelivery) withEarlier(after uint64, run []mail.Message) []mail.Message {
+	for _, s := range d.sends {
 		first := slices.IndexFunc(s.earlier, func(m mail.Message) bool { return m.After.Number == after })
 		if first < 0 || len(run) > 0 && run[0].After.Number != s.earlier[len(s.earlier)-1].Number() {
 			continue

@@ -18,7 +18,7 @@ const (
 	resendEvery, resendBurst, resenders = time.Second, 64, 16
 )
 
-// hosts is what the entrance knows of where its mail comes from.
+// hosts is what the outbox knows of where its mail comes from.
 type hosts struct {
 	streams    *quota.Meter[quota.Host]
 	allStreams *quota.Meter[struct{}]

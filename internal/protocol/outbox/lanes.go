@@ -14,13 +14,13 @@ import (
 )
 
 // A hot destination shares its sources among a crew, by lane. A thousand sources that took its queue for a loss would
-// bury it in searches and handshakes. So its parcels count as lost by their order, as in TCP, and the first offer goes
+// bury it in searches and handshakes. So its attempts count as lost by their order, as in TCP, and the first offer goes
 // to the helper that is answering. Only the coordinator goes by this. The members' turns do not, so P4's sum holds.
 
 const (
-	// A parcel is taken to be queued for at most queuedTimeouts, which is all that a hostile helper gains.
+	// An attempt is taken to be queued for at most queuedTimeouts, which is all that a hostile helper gains.
 	queuedTimeouts = 4
-	// Parcels that left within reordering of each other may be answered in either order.
+	// Attempts that left within reordering of each other may be answered in either order.
 	reordering = 250 * time.Millisecond
 	// A lane is forgotten when its destination has not been hot for laneFor.
 	laneFor = time.Minute
@@ -30,78 +30,87 @@ const (
 type lane struct {
 	number  int
 	changed time.Time
-	// Of the receipts for first attempts: who gave the last and when, and when the newest of their parcels had left.
+	// Of the receipts for first attempts: who gave the last and when, and when the newest of their attempts had left.
 	helper         quorum.PublicKey
 	answered, left time.Time
 }
 
-// laneNumber returns the lane for an errand's parcels. It starts as the section's place among those of its depth, which
+// lanes holds the lane into each hot destination.
+type lanes struct {
+	view
+	limits *limits
+
+	bySection map[address.Prefix]*lane
+}
+
+// number returns the lane for a delivery's attempts. It starts as the section's place among those of its depth, which
 // shares the sources evenly.
-func (o *Outbox) laneNumber(e *errand) int {
-	if l, ok := o.lanes[o.destination(e)]; ok {
+func (ls *lanes) number(d *pendingDelivery) int {
+	if l, ok := ls.bySection[ls.destination(d)]; ok {
 		return l.number
 	}
-	own := o.Atlas.Own().Prefix
+	own := ls.Atlas.Own().Prefix
 	first := own.First()
 	return 1 + int(binary.BigEndian.Uint64(first[:])>>(64-own.Len())%peer.MaxLane)
 }
 
-func (o *Outbox) drawLane() int { return 1 + o.Env.Rand.IntN(peer.MaxLane) }
+func (ls *lanes) draw() int { return 1 + ls.Env.Rand.IntN(peer.MaxLane) }
 
-// noteLane follows a good receipt for a parcel. One for an offer shows that the lane has lost the first attempt,
+// note follows a good receipt for an attempt. One for an offer shows that the lane has lost the first attempt,
 // which left at some time.
-func (o *Outbox) noteLane(from quorum.PublicKey, p *parcel, first time.Time, hot bool) {
-	now, lost := o.Env.Now, p.offer && !first.IsZero()
-	l, ok := o.lanes[o.destination(p.errand)]
+func (ls *lanes) note(from quorum.PublicKey, at *attempt, first time.Time, hot bool) {
+	now, lost := ls.Env.Now, at.offer && !first.IsZero()
+	l, ok := ls.bySection[ls.destination(at.delivery)]
 	if !ok && (hot || lost) {
-		l = &lane{number: o.laneNumber(p.errand)}
-		o.lanes[o.destination(p.errand)] = l
+		l = &lane{number: ls.number(at.delivery)}
+		ls.bySection[ls.destination(at.delivery)] = l
 	}
 	switch {
 	case lost && first.After(l.changed):
-		*l = lane{number: o.drawLane(), changed: now}
-	case !p.offer && hot:
-		l.helper, l.answered, l.left = from, now, timer.Later(l.left, p.left)
+		*l = lane{number: ls.draw(), changed: now}
+	case !at.offer && hot:
+		l.helper, l.answered, l.left = from, now, timer.Later(l.left, at.left)
 	}
 }
 
-// answering returns the lane of an errand's destination if that is hot and has lately given a receipt, or nil.
+// answering returns the lane of a delivery's destination if that is hot and has lately given a receipt, or nil.
 // One that is busy gives them in batches that are seconds apart.
-func (o *Outbox) answering(e *errand) *lane {
-	destination, lately := o.destination(e), o.Env.Timeout()
-	if o.Env.Now.Before(o.breaker.busy[destination]) {
+func (ls *lanes) answering(d *pendingDelivery) *lane {
+	destination, lately := ls.destination(d), ls.Env.Timeout()
+	if ls.Env.Now.Before(ls.limits.breaker.busy[destination]) {
 		lately *= queuedTimeouts
 	}
-	if l, ok := o.lanes[destination]; ok && o.Env.Now.Sub(l.answered) < lately {
+	if l, ok := ls.bySection[destination]; ok && ls.Env.Now.Sub(l.answered) < lately {
 		return l
 	}
 	return nil
 }
 
-// firstLeft returns when the oldest of an errand's first attempts that has no receipt left, or zero.
-func (e *errand) firstLeft() time.Time {
-	if i := slices.IndexFunc(e.parcels, func(p *parcel) bool { return !p.left.IsZero() }); i >= 0 {
-		return e.parcels[i].left
+// firstLeft returns when the oldest of a delivery's first attempts that has no receipt left, or zero.
+func (d *pendingDelivery) firstLeft() time.Time {
+	if i := slices.IndexFunc(d.attempts, func(at *attempt) bool { return !at.left.IsZero() }); i >= 0 {
+		return d.attempts[i].left
 	}
 	return time.Time{}
 }
 
-// queued reports whether an errand's parcel seems to wait at a hot destination, which is still answering earlier ones.
-func (o *Outbox) queued(e *errand) bool {
-	l, left := o.answering(e), e.firstLeft()
-	return l != nil && l.left.Sub(left) < reordering && o.Env.Now.Sub(left) < queuedTimeouts*o.Env.Timeout()
+// queued reports whether a delivery's attempt seems to wait at a hot destination, which is still answering earlier
+// ones.
+func (ls *lanes) queued(d *pendingDelivery) bool {
+	l, left := ls.answering(d), d.firstLeft()
+	return l != nil && l.left.Sub(left) < reordering && ls.Env.Now.Sub(left) < queuedTimeouts*ls.Env.Timeout()
 }
 
-// helperFor returns the helper that is to have an errand's first offer, or nil.
-func (o *Outbox) helperFor(e *errand) *chain.Contact {
-	if l := o.answering(e); l != nil && !slices.ContainsFunc(e.parcels, func(p *parcel) bool { return p.offer }) {
+// helperFor returns the helper that is to have a delivery's first offer, or nil.
+func (ls *lanes) helperFor(d *pendingDelivery) *chain.Contact {
+	if l := ls.answering(d); l != nil && !slices.ContainsFunc(d.attempts, func(at *attempt) bool { return at.offer }) {
 		return &chain.Contact{Key: l.helper}
 	}
 	return nil
 }
 
-func (o *Outbox) shedLanes() {
-	maps.DeleteFunc(o.lanes, func(_ address.Prefix, l *lane) bool {
-		return o.Env.Now.Sub(timer.Later(l.answered, l.changed)) > laneFor
+func (ls *lanes) shed() {
+	maps.DeleteFunc(ls.bySection, func(_ address.Prefix, l *lane) bool {
+		return ls.Env.Now.Sub(timer.Later(l.answered, l.changed)) > laneFor
 	})
 }

@@ -10,21 +10,19 @@ import (
 // A member that has not voted for a message hears of it only some time after its receipt. So the leader compares
 // ranks too. It shows the sender's signature, or it could have every client ask a quorum before each message.
 
-func (o *Outbox) topOf(e *errand) mail.SignedRank { return o.Ledger.Get(mail.Outbox, e.stream).Top }
-
 // returnOutranked gives a member its messages back if the first is outranked, and reports whether.
-func (o *Outbox) returnOutranked(from quorum.PublicKey, messages []mail.Message) bool {
+func (v *validator) returnOutranked(from quorum.PublicKey, messages []mail.Message) bool {
 	first, last := &messages[0], messages[len(messages)-1].Number()
-	top, outranked := o.Ledger.Outranked(o.Ledger.Get(mail.Outbox, first.Stream), first)
+	top, outranked := v.Ledger.Outranked(v.Ledger.Get(mail.Outbox, first.Stream), first)
 	if outranked {
-		o.Env.Send(chain.Contact{Key: from}, &peer.Deferred{Stream: first.Stream, Number: last, Delay: peer.Returned, Top: top})
+		v.Env.Send(chain.Contact{Key: from}, &peer.Deferred{Stream: first.Stream, Number: last, Delay: peer.Returned, Top: top})
 	}
 	return outranked
 }
 
 // outranks reports whether a rank that a leader shows is the sender's, and could be a reason for a send to ask.
-func (o *Outbox) outranks(top mail.SignedRank, s *send) bool {
+func (v *validator) outranks(top mail.SignedRank, s *send) bool {
 	first := &s.messages[0]
 	precedes := top.Rank >= first.Rank || top.Rank > 0 && first.Number() == 1
-	return first.MayBeOutranked() && precedes && top.SignedBy(o.Env.Net, first.Stream.Sender)
+	return first.MayBeOutranked() && precedes && top.SignedBy(v.Env.Net, first.Stream.Sender)
 }

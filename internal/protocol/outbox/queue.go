@@ -8,8 +8,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// An address that joins goes ahead of those that have had one of the last headStart turns, as a new flow does in fair queueing.
-// So a crowd on fewer addresses than that costs it no turn at all.
+// An address that joins goes ahead of those that have had one of the last headStart turns, as a new flow does in fair
+// queueing. So a crowd on fewer addresses than that costs it no turn at all.
 const headStart = 32
 
 // queue is the streams that wait at the entrance. Half of what is admitted goes to the IP address whose last turn
@@ -17,7 +17,7 @@ const headStart = 32
 // have passed the calls on, since a hostile one can make up addresses. Among equals the oldest goes first.
 type queue struct {
 	places    []place
-	has       map[*errand]bool
+	has       map[*pendingDelivery]bool
 	admitted  uint64 // counts admissions
 	ahead     int    // by how much weight the turns by address are, of those by member
 	byAddress map[uint64]*uint64
@@ -29,7 +29,7 @@ type queue struct {
 
 // place is one stream in the queue.
 type place struct {
-	errand      *errand
+	delivery    *pendingDelivery
 	destination address.Prefix
 	joined      uint64 // after so many admissions
 	// When its address and its member last had an admission, or else joined the queue.
@@ -38,11 +38,11 @@ type place struct {
 
 // push gives a send's stream a place, unless it has one.
 func (q *queue) push(s *send, destination address.Prefix) {
-	if q.has[s.errand] {
+	if q.has[s.delivery] {
 		return
 	}
 	if q.has == nil {
-		q.has = map[*errand]bool{}
+		q.has = map[*pendingDelivery]bool{}
 	}
 	if q.byAddress == nil || len(q.byAddress) > 4*len(q.places)+quorum.MaxSeats {
 		q.byAddress = map[uint64]*uint64{}
@@ -56,12 +56,12 @@ func (q *queue) push(s *send, destination address.Prefix) {
 	if q.byMember[s.via] == nil {
 		q.byMember[s.via] = new(q.admitted)
 	}
-	q.has[s.errand] = true
-	q.places = append(q.places, place{s.errand, destination, q.admitted, q.byAddress[s.address], q.byMember[s.via]})
+	q.has[s.delivery] = true
+	q.places = append(q.places, place{s.delivery, destination, q.admitted, q.byAddress[s.address], q.byMember[s.via]})
 }
 
 // pop returns the stream whose turn it is, of those whose destinations take mail, or nil.
-func (q *queue) pop(open func(address.Prefix) bool) *errand {
+func (q *queue) pop(open func(address.Prefix) bool) *pendingDelivery {
 	before := func(a, b *place) bool {
 		if q.ahead <= 0 {
 			return *a.address < *b.address
@@ -87,9 +87,9 @@ func (q *queue) pop(open func(address.Prefix) bool) *errand {
 	}
 	q.admitted, q.ahead = q.admitted+1, q.ahead+q.lastKind
 	*p.address, *p.member = q.admitted+1, q.admitted+1 // behind whoever joins next
-	delete(q.has, p.errand)
+	delete(q.has, p.delivery)
 	q.places = slices.Delete(q.places, first, first+1)
-	return p.errand
+	return p.delivery
 }
 
 // charge counts the last admission by its weight, or whoever has long runs would leave the others one stream for each.
@@ -101,19 +101,19 @@ func (q *queue) charge(weight int) {
 }
 
 // prune takes out the streams that have nothing left to wait for.
-func (q *queue) prune(idle func(*errand) bool) {
+func (q *queue) prune(idle func(*pendingDelivery) bool) {
 	q.places = slices.DeleteFunc(q.places, func(p place) bool {
-		if !idle(p.errand) {
+		if !idle(p.delivery) {
 			return false
 		}
-		delete(q.has, p.errand)
+		delete(q.has, p.delivery)
 		return true
 	})
 }
 
-func (q *queue) remove(e *errand) {
-	if q.has[e] {
-		delete(q.has, e)
-		q.places = slices.DeleteFunc(q.places, func(p place) bool { return p.errand == e })
+func (q *queue) remove(d *pendingDelivery) {
+	if q.has[d] {
+		delete(q.has, d)
+		q.places = slices.DeleteFunc(q.places, func(p place) bool { return p.delivery == d })
 	}
 }

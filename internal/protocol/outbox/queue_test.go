@@ -9,25 +9,25 @@ import (
 )
 
 // join queues a stream that has come from an IP address by way of a member.
-func (q *queue) join(from uint64, via byte, destination address.Prefix) *errand {
-	s := &send{errand: new(errand), address: from, via: quorum.PublicKey{via}}
+func (q *queue) join(from uint64, via byte, destination address.Prefix) *pendingDelivery {
+	s := &send{delivery: new(pendingDelivery), address: from, via: quorum.PublicKey{via}}
 	q.push(s, destination)
-	return s.errand
+	return s.delivery
 }
 
 func anywhere(address.Prefix) bool { return true }
 
 // drain returns the streams in the order of their turns.
-func (q *queue) drain() (order []*errand) {
-	for e := q.pop(anywhere); e != nil; e = q.pop(anywhere) {
-		order = append(order, e)
+func (q *queue) drain() (order []*pendingDelivery) {
+	for d := q.pop(anywhere); d != nil; d = q.pop(anywhere) {
+		order = append(order, d)
 	}
 	return order
 }
 
 func TestTheStreamsOfOneAddressGoInOrder(t *testing.T) {
 	var q queue
-	var joined []*errand
+	var joined []*pendingDelivery
 	for range 10 {
 		joined = append(joined, q.join(1, 1, address.Prefix{}))
 	}
@@ -68,7 +68,7 @@ func TestAnAddressThatHasJustBeenAdmittedGoesAfterANewcomer(t *testing.T) {
 	q.join(1, 1, address.Prefix{})
 	q.drain()
 	again, newcomer := q.join(1, 1, address.Prefix{}), q.join(2, 1, address.Prefix{})
-	if !slices.Equal(q.drain(), []*errand{newcomer, again}) {
+	if !slices.Equal(q.drain(), []*pendingDelivery{newcomer, again}) {
 		t.Error("one address had two turns in a row")
 	}
 }
@@ -77,7 +77,7 @@ func TestAStreamForABlockedSectionKeepsItsPlaceAndHoldsUpNobody(t *testing.T) {
 	var q queue
 	dark, other := section(0, 1), section(1, 1)
 	first, second, third := q.join(1, 1, dark), q.join(1, 1, other), q.join(1, 1, other)
-	if q.pop(func(p address.Prefix) bool { return p != dark }) != second || !slices.Equal(q.drain(), []*errand{first, third}) {
+	if q.pop(func(p address.Prefix) bool { return p != dark }) != second || !slices.Equal(q.drain(), []*pendingDelivery{first, third}) {
 		t.Error("they came out in another order")
 	}
 }
@@ -98,8 +98,8 @@ func TestTheQueueForgetsAddressesThatHaveGone(t *testing.T) {
 func TestAMemberGainsNoTurnsByHavingAddressesForgotten(t *testing.T) {
 	var q queue
 	for i := range uint64(50 * 400) {
-		if e := q.join(100+i, 1, address.Prefix{}); i%400 > 0 {
-			q.remove(e)
+		if d := q.join(100+i, 1, address.Prefix{}); i%400 > 0 {
+			q.remove(d)
 		}
 	}
 	honest := q.join(2, 2, address.Prefix{})

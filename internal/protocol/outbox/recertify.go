@@ -9,7 +9,8 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// disown answers an inbox that doubts some mail with what this member has in its place. Of an outbox that is forked, only what is certain counts.
+// disown answers an inbox that doubts some mail with what this member has in its place. Of an outbox that is forked,
+// only what is certain counts.
 func (o *Outbox) disown(m *peer.Recertify) {
 	o.Env.Cause.Wasted += quota.Signature
 	own, serving := o.Atlas.Serving()
@@ -29,7 +30,8 @@ func (o *Outbox) disown(m *peer.Recertify) {
 
 // Recertify signs again for mail whose certificate has expired.
 // Anyone may ask, since any member could have the same certificate from a round of its own.
-// The position need not have had its receipt: what was brought back may go further than that, and the rest cannot be delivered without it.
+// The position need not have had its receipt: what was brought back may go further than that, and the rest cannot be
+// delivered without it.
 func (o *Outbox) Recertify(to address.Address, m *peer.Recertify) {
 	if m.Expired != nil {
 		o.certifyStranded(to, m)

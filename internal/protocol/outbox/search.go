@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 )
 
@@ -17,7 +16,7 @@ import (
 // narrow packet for each dark section and about one of the widest in all, and its end wakes no crowd.
 
 const (
-	// A destination's members are asked for again once an errand has been stuck for staleAfter timeouts.
+	// A destination's members are asked for again once a delivery has been stuck for staleAfter timeouts.
 	staleAfter = 4
 	// A search that goes on through silence is begun only this often.
 	relocateEvery = 15 * time.Second
@@ -26,105 +25,95 @@ const (
 	maxGuarded, maxWidened = 4, 10
 )
 
-// searches is what a node has lately done to find the members of destinations.
-type searches struct {
-	bySection map[address.Prefix]*search
-	again     load.Budget // for sections whose members are known
-}
-
 // search is that for one destination.
 type search struct {
-	waiting []*errand // to be offered when the members are found
+	waiting []*pendingDelivery // to be offered when the members are found
 	// When the node last asked at all, asked with guarded packets, and began a persistent search.
 	asked, widened, persisted time.Time
-	// When it last sent an offer by the relays, and when one of those was last greeted.
-	relayed, greeted time.Time
+	// When it last sent an offer by the relays, and when one of those was last answered.
+	relayed, requested time.Time
 }
 
-func newSearches(g *load.Gauge) searches {
-	return searches{bySection: map[address.Prefix]*search{}, again: g.Budget(load.Searches)}
-}
-
-func (ss *searches) of(section address.Prefix) *search {
-	s, ok := ss.bySection[section]
+func (dp *dispatcher) searchFor(section address.Prefix) *search {
+	s, ok := dp.searches[section]
 	if !ok {
 		s = new(search)
-		ss.bySection[section] = s
+		dp.searches[section] = s
 	}
 	return s
 }
 
-func (o *Outbox) shedSearches() {
-	maps.DeleteFunc(o.searches.bySection, func(_ address.Prefix, s *search) bool {
-		s.waiting = slices.DeleteFunc(s.waiting, func(e *errand) bool { return !o.alive(e) })
-		return len(s.waiting) == 0 && o.Env.Now.Sub(s.asked) > relocateEvery
+func (dp *dispatcher) shed() {
+	maps.DeleteFunc(dp.searches, func(_ address.Prefix, s *search) bool {
+		s.waiting = slices.DeleteFunc(s.waiting, func(d *pendingDelivery) bool { return !dp.pending.alive(d) })
+		return len(s.waiting) == 0 && dp.Env.Now.Sub(s.asked) > relocateEvery
 	})
 }
 
 // offerUnlisted sends an offer whose destination's members are not known. One offer in a timeout goes by the relays
-// as a probe. The rest are withheld until that is greeted, or the members are found.
-func (o *Outbox) offerUnlisted(p *parcel) {
-	e, now := p.errand, o.Env.Now
-	s := o.searches.of(o.destination(e))
-	p.withheld = now.Sub(s.relayed) < o.Env.Timeout() && now.Sub(s.greeted) >= o.Env.Timeout()
-	if !p.withheld {
-		o.relayOffer(s, p)
+// as a probe. The rest are withheld until that is answered, or the members are found.
+func (dp *dispatcher) offerUnlisted(at *attempt) {
+	d, now := at.delivery, dp.Env.Now
+	s := dp.searchFor(dp.destination(d))
+	at.withheld = now.Sub(s.relayed) < dp.Env.Timeout() && now.Sub(s.requested) >= dp.Env.Timeout()
+	if !at.withheld {
+		dp.relayOffer(s, at)
 	}
-	if e.state == watched {
-		o.search(e, trust.Narrow)
+	if d.state == standby {
+		dp.search(d, trust.Narrow)
 	} else {
-		o.search(e, trust.Persistent)
+		dp.search(d, trust.Persistent)
 	}
 }
 
 // relayOffer sends an offer by the relays. It takes any lane, or a hot leader would have to dial all who make one.
-func (o *Outbox) relayOffer(s *search, p *parcel) {
-	s.relayed, p.withheld = o.Env.Now, false
-	o.Relay.Post(p.errand.stream.Recipient, o.label(p), o.drawLane())
+func (dp *dispatcher) relayOffer(s *search, at *attempt) {
+	s.relayed, at.withheld = dp.Env.Now, false
+	dp.Relay.Post(at.delivery.stream.Recipient, dp.attempts.label(at), dp.lanes.draw())
 }
 
-// probeGreeted follows the greeting of an offer that went by the relays. Those that were withheld take the same way.
-func (o *Outbox) probeGreeted(probe *parcel) {
-	s := o.searches.of(o.destination(probe.errand))
-	s.greeted = o.Env.Now
-	for _, e := range s.waiting {
-		if n := len(e.parcels); n > 0 && e.parcels[n-1].withheld {
-			o.relayOffer(s, e.parcels[n-1])
+// probeAnswered follows the answer to an offer that went by the relays. Those that were withheld take the same way.
+func (dp *dispatcher) probeAnswered(probe *attempt) {
+	s := dp.searchFor(dp.destination(probe.delivery))
+	s.requested = dp.Env.Now
+	for _, d := range s.waiting {
+		if n := len(d.attempts); n > 0 && d.attempts[n-1].withheld {
+			dp.relayOffer(s, d.attempts[n-1])
 		}
 	}
 }
 
-// searchAgain asks for the members anew if an errand may be stuck because they have changed since they were listed.
-func (o *Outbox) searchAgain(e *errand, listed time.Time) {
-	now, patience := o.Env.Now, staleAfter*o.Env.Timeout()
-	if _, greeted := e.greeter(0); greeted || o.Env.Lagging() {
-		patience = longestLate
+// searchAgain asks for the members anew if a delivery may be stuck because they have changed since they were listed.
+func (dp *dispatcher) searchAgain(d *pendingDelivery, listed time.Time) {
+	now, stuckAfter := dp.Env.Now, staleAfter*dp.Env.Timeout()
+	if _, requested := d.requester(0); requested || dp.Env.Lagging() {
+		stuckAfter = longestLate
 	}
-	if now.Sub(e.since) <= patience || now.Sub(listed) <= relocateEvery {
+	if now.Sub(d.since) <= stuckAfter || now.Sub(listed) <= relocateEvery {
 		return
 	}
-	running := now.Sub(o.searches.of(o.destination(e)).persisted) <= relocateEvery
+	running := now.Sub(dp.searchFor(dp.destination(d)).persisted) <= relocateEvery
 	switch {
-	case e.state == watched:
-		o.search(e, trust.Narrow)
-	case running || o.searches.again.Take(now, 1):
-		o.search(e, trust.Persistent)
+	case d.state == standby:
+		dp.search(d, trust.Narrow)
+	case running || dp.again.Take(now, 1):
+		dp.search(d, trust.Persistent)
 	}
 }
 
-// search has an errand wait for its destination's members, and asks for them unless it just has with that effort.
-func (o *Outbox) search(e *errand, effort trust.Effort) {
-	s, now := o.searches.of(o.destination(e)), o.Env.Now
-	if !slices.Contains(s.waiting, e) {
-		s.waiting = append(s.waiting, e)
+// search has a delivery wait for its destination's members, and asks for them unless it just has with that effort.
+func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
+	s, now := dp.searchFor(dp.destination(d)), dp.Env.Now
+	if !slices.Contains(s.waiting, d) {
+		s.waiting = append(s.waiting, d)
 	}
-	if e.offered && o.mayWiden {
-		o.mayWiden = false
-		o.Env.Set(&o.widening, o.Env.Timeout(), o.widenSearches)
+	if d.offered && dp.mayWiden {
+		dp.mayWiden = false
+		dp.Env.Set(&dp.widening, dp.Env.Timeout(), dp.widenSearches)
 	}
 	switch effort {
 	case trust.Narrow:
-		if now.Sub(s.asked) < staleAfter*o.Env.Timeout() && !e.offered || s.asked.Equal(now) {
+		if now.Sub(s.asked) < staleAfter*dp.Env.Timeout() && !d.offered || s.asked.Equal(now) {
 			return
 		}
 	case trust.Persistent:
@@ -136,77 +125,77 @@ func (o *Outbox) search(e *errand, effort trust.Effort) {
 		s.widened = now
 	}
 	s.asked = now
-	known, _ := o.Trust.Members(e.stream.Recipient)
-	o.Trust.LocateWith(e.stream.Recipient, effort, func() { o.found(s, len(known) > 0) })
+	known, _ := dp.Trust.Members(d.stream.Recipient)
+	dp.Trust.LocateWith(d.stream.Recipient, effort, func() { dp.found(s, len(known) > 0) })
 }
 
 // found offers what has waited for a search. The way is open, so the node's other searches may be widened too.
-func (o *Outbox) found(s *search, relocated bool) {
+func (dp *dispatcher) found(s *search, relocated bool) {
 	waiting, widened := s.waiting, !s.widened.IsZero()
 	*s = search{}
 	if relocated && len(waiting) > 0 {
-		o.searches.again.Earn(o.Env.Now, 2)
+		dp.again.Earn(dp.Env.Now, 2)
 	}
-	for _, e := range waiting {
-		due := e.state != watched || e.offered || len(e.sends) > 0 // or it waits from an earlier turn
-		if due && o.alive(e) && e.held > 0 {
-			o.offer(e, nil)
+	for _, d := range waiting {
+		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn
+		if due && dp.pending.alive(d) && d.held > 0 {
+			dp.offer(d, nil)
 		}
 	}
 	if widened {
-		o.Env.Set(&o.widening, o.Env.Timeout(), o.guardSearches)
+		dp.Env.Set(&dp.widening, dp.Env.Timeout(), dp.guardSearches)
 	}
 }
 
 // widenSearches asks again for the destinations of this member's turn. One that lies behind a hostile leader looks just
 // like a dark one, so each that has accepted mail is asked for. A lone search is wide enough to pass any hostile third.
-func (o *Outbox) widenSearches() {
-	errands, sought := o.unwidened()
-	for i, e := range errands[:min(len(errands), maxWidened)] {
+func (dp *dispatcher) widenSearches() {
+	deliveries, sought := dp.unwidened()
+	for i, d := range deliveries[:min(len(deliveries), maxWidened)] {
 		effort := trust.Wide
 		switch {
-		case i > 0 && !e.kept:
+		case i > 0 && !d.kept:
 			return
 		case sought == 1:
 			effort = trust.Widest
 		case i == 0 || sought <= maxGuarded:
 			effort = trust.Guarded
 		}
-		if e.kept {
-			o.Relay.Allow(e.stream.Recipient, int(effort))
+		if d.kept {
+			dp.Relay.Allow(d.stream.Recipient, int(effort))
 		}
-		o.search(e, effort)
+		dp.search(d, effort)
 	}
 }
 
 // guardSearches asks for all the destinations of this member's turn with guarded packets, as far as the budget goes.
-func (o *Outbox) guardSearches() {
-	errands, sought := o.unwidened()
-	for _, e := range errands {
+func (dp *dispatcher) guardSearches() {
+	deliveries, sought := dp.unwidened()
+	for _, d := range deliveries {
 		if sought == 1 {
-			o.search(e, trust.Widest)
+			dp.search(d, trust.Widest)
 		} else {
-			o.search(e, trust.Guarded)
+			dp.search(d, trust.Guarded)
 		}
 	}
 }
 
-// unwidened returns an errand of this member's turn for each search that has not just had a guarded question, and how
+// unwidened returns a delivery of this member's turn for each search that has not just had a guarded question, and how
 // many searches the turn has in all. Accepted mail comes first, and then the destination that has gone longest without.
-func (o *Outbox) unwidened() (errands []*errand, sought int) {
-	last := map[*errand]time.Time{}
-	for _, section := range slices.SortedFunc(maps.Keys(o.searches.bySection), address.Prefix.Compare) {
-		s := o.searches.bySection[section]
-		if e := o.neediest(s); e != nil {
-			errands, last[e] = append(errands, e), s.widened
+func (dp *dispatcher) unwidened() (deliveries []*pendingDelivery, sought int) {
+	last := map[*pendingDelivery]time.Time{}
+	for _, section := range slices.SortedFunc(maps.Keys(dp.searches), address.Prefix.Compare) {
+		s := dp.searches[section]
+		if d := dp.neediest(s); d != nil {
+			deliveries, last[d] = append(deliveries, d), s.widened
 		}
 	}
-	sought = len(errands)
-	errands = slices.DeleteFunc(errands, func(e *errand) bool {
-		return o.Env.Now.Sub(last[e]) < staleAfter*o.Env.Timeout()
+	sought = len(deliveries)
+	deliveries = slices.DeleteFunc(deliveries, func(d *pendingDelivery) bool {
+		return dp.Env.Now.Sub(last[d]) < staleAfter*dp.Env.Timeout()
 	})
-	o.Env.Rand.Shuffle(len(errands), func(i, j int) { errands[i], errands[j] = errands[j], errands[i] })
-	slices.SortStableFunc(errands, func(a, b *errand) int {
+	dp.Env.Rand.Shuffle(len(deliveries), func(i, j int) { deliveries[i], deliveries[j] = deliveries[j], deliveries[i] })
+	slices.SortStableFunc(deliveries, func(a, b *pendingDelivery) int {
 		switch {
 		case a.kept == b.kept:
 			return last[a].Compare(last[b])
@@ -215,14 +204,14 @@ func (o *Outbox) unwidened() (errands []*errand, sought int) {
 		}
 		return 1
 	})
-	return errands, sought
+	return deliveries, sought
 }
 
-// neediest returns an errand of this member's turn that waits for a search, an accepted one if there is any, or nil.
-func (o *Outbox) neediest(s *search) (found *errand) {
-	for _, e := range s.waiting {
-		if o.alive(e) && e.offered && (found == nil || e.kept) {
-			found = e
+// neediest returns a delivery of this member's turn that waits for a search, an accepted one if there is any, or nil.
+func (dp *dispatcher) neediest(s *search) (found *pendingDelivery) {
+	for _, d := range s.waiting {
+		if dp.pending.alive(d) && d.offered && (found == nil || d.kept) {
+			found = d
 		}
 	}
 	return found

@@ -20,39 +20,36 @@ import (
 // puts off only that member.
 const strandedRest = 10 * time.Minute
 
-// stranding is an errand's part in that.
+// stranding is a delivery's part in that.
 type stranding struct {
 	asked     quorum.PublicKey // the neighbour's member whose answer is awaited
 	receipted time.Time
 }
 
-// stranded reports whether the section's key has expired.
-func (o *Outbox) stranded() bool { return !o.Atlas.Live(o.Atlas.Own().Key) }
-
-// askNeighbours asks for the certificates of as many errands as one turn allows. Those for which one member is drawn
+// askNeighbours asks for the certificates of as many deliveries as one turn allows. Those for which one member is drawn
 // share its round.
-func (o *Outbox) askNeighbours(errands []*errand) {
-	own := o.Atlas.Own().Prefix
+func (t *turns) askNeighbours(deliveries []*pendingDelivery) {
+	own := t.Atlas.Own().Prefix
 	if own.Len() == 0 {
 		return
 	}
-	errands = slices.DeleteFunc(errands, func(e *errand) bool {
-		return o.Env.Now.Sub(e.stranding.receipted) < strandedRest || o.destination(e).Overlaps(own)
+	deliveries = slices.DeleteFunc(deliveries, func(d *pendingDelivery) bool {
+		return t.Env.Now.Sub(d.stranding.receipted) < strandedRest || t.destination(d).Overlaps(own)
 	})
-	bit, lot := o.Env.Rand.IntN(own.Len()), o.Env.Rand.IntN(quorum.MaxSeats*primeStride)
-	self, signed := o.OwnContact()
-	for _, e := range errands[:min(len(errands), maxCertified)] {
-		beside := e.stream.Owner(mail.Outbox)
+	bit, lot := t.Env.Rand.IntN(own.Len()), t.Env.Rand.IntN(quorum.MaxSeats*primeStride)
+	self, signed := t.OwnContact()
+	for _, d := range deliveries[:min(len(deliveries), maxCertified)] {
+		beside := d.stream.Owner(mail.Outbox)
 		beside[bit/8] ^= 0x80 >> (bit % 8)
-		members, _ := o.Trust.Members(beside)
-		expired := o.Ledger.Get(mail.Outbox, e.stream).Certificate
+		members, _ := t.Trust.Members(beside)
+		expired := t.Ledger.Get(mail.Outbox, d.stream).Certificate
 		if expired == nil || len(members) == 0 {
 			continue
 		}
 		member := members[lot%len(members)]
-		e.stranding.asked = member.Key
-		m := &peer.Recertify{From: self, Signed: signed, Stream: e.stream, Position: expired.Position, Expired: expired}
-		o.Relay.SendTo(beside, m, member.Contact)
+		d.stranding.asked = member.Key
+		m := &peer.Recertify{From: self, Signed: signed, Stream: d.stream, Position: expired.Position, Expired: expired}
+		t.Relay.SendTo(beside, m, member.Contact)
 	}
 }
 
@@ -73,11 +70,11 @@ func (o *Outbox) certifyStranded(to address.Address, m *peer.Recertify) {
 // NeighbourCertified takes the neighbour's answer.
 func (o *Outbox) NeighbourCertified(from quorum.PublicKey, a *mail.Attestation) {
 	entry := o.Ledger.Get(mail.Outbox, a.Stream)
-	e, ok := o.errands[entry.Slot()]
-	if !ok || e.stranding.asked != from || a.Position != entry.Certified {
+	d, ok := o.pending.bySlot[entry.Slot()]
+	if !ok || d.stranding.asked != from || a.Position != entry.Certified {
 		return
 	}
-	e.stranding.asked = quorum.PublicKey{}
+	d.stranding.asked = quorum.PublicKey{}
 	o.Env.Counters.Takeovers++
-	o.carryWith(e, a)
+	o.coordinator.carryWith(d, a)
 }

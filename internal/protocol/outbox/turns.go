@@ -34,19 +34,16 @@ const (
 
 // turns is a member's part in carrying what others have left.
 type turns struct {
+	view
+	pending     *pending
+	dispatcher  *dispatcher
+	coordinator *coordinator
+
 	nextTurn  env.Timer
-	step      time.Duration // from one member's turn to the next, when that timer was set
 	takeovers load.Budget
 	probed    map[kind]bool           // in this turn
 	reached   map[address.Prefix]bool // by offers, since it last made any
 	more      env.Timer
-	mayWiden  bool      // no search has begun in this turn
-	widening  env.Timer // of the turn's searches
-	relayed   bool      // it has sent a large outbox by the relays in this turn
-}
-
-func newTurns(g *load.Gauge) turns {
-	return turns{takeovers: g.Budget(load.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{}}
 }
 
 // kind is the outboxes that one account has brought for one destination.
@@ -55,154 +52,144 @@ type kind struct {
 	destination address.Prefix
 }
 
-// planTurn sets the timer for this member's next turn, if anything may need it.
+// plan sets the timer for this member's next turn, if anything may need it.
 // It sets it anew if the timeout has shrunk, as it does soon after a restart or a pause.
-func (o *Outbox) planTurn() {
-	roster, step := o.Atlas.Own().Roster, o.Env.Timeout()/2
-	if o.nextTurn.Running() && 3*step > 2*o.step || len(o.errands) == 0 || !roster.Has(o.Env.Self.Key) {
+func (t *turns) plan() {
+	roster, step := t.Atlas.Own().Roster, t.Env.Timeout()/2
+	if t.nextTurn.Running() && 3*step > 2*t.dispatcher.turnStep || len(t.pending.bySlot) == 0 || !roster.Has(t.Env.Self.Key) {
 		return
 	}
-	o.step = step
+	t.dispatcher.turnStep = step
 	lap := step * time.Duration(len(roster))
-	into := time.Duration(o.Env.Now.Add(-step*time.Duration(roster.Seat(o.Env.Self.Key))).UnixNano()) % lap
-	o.Env.Set(&o.nextTurn, lap-into, o.takeTurn)
-}
-
-// neglectedAfter is how long an outbox is left to its coordinator. It allows for an unhurried release.
-func (o *Outbox) neglectedAfter() time.Duration {
-	return env.Unhurried + o.Deferring(2*o.Env.Timeout())
+	into := time.Duration(t.Env.Now.Add(-step*time.Duration(roster.Seat(t.Env.Self.Key))).UnixNano()) % lap
+	t.Env.Set(&t.nextTurn, lap-into, t.takeTurn)
 }
 
 // takeTurn starts this member's turn, in which it offers no outbox twice.
-func (o *Outbox) takeTurn() {
-	for _, e := range o.errands {
-		e.offered = false
+func (t *turns) takeTurn() {
+	for _, d := range t.pending.bySlot {
+		d.offered = false
 	}
-	o.relayed, o.mayWiden, o.probed = false, true, map[kind]bool{}
-	o.takeOver()
+	t.coordinator.relayedLarge, t.dispatcher.mayWiden, t.probed = false, true, map[kind]bool{}
+	t.takeOver()
 }
 
 // goOn follows a receipt that this member has fetched in its coordinator's place. So a backlog goes as fast as it
 // can be delivered, and costs only probes while its destination is dark.
-func (o *Outbox) goOn(destination address.Prefix) {
-	o.reached[destination] = true
-	o.takeovers.Earn(o.Env.Now, 1+offerGain)
-	if !o.more.Running() {
-		o.Env.Set(&o.more, o.Env.Timeout()/10, o.takeOver)
+func (t *turns) goOn(destination address.Prefix) {
+	t.reached[destination] = true
+	t.takeovers.Earn(t.Env.Now, 1+offerGain)
+	if !t.more.Running() {
+		t.Env.Set(&t.more, t.Env.Timeout()/10, t.takeOver)
 	}
 }
 
 // takeOver offers the neglected outboxes for which there is leave.
-func (o *Outbox) takeOver() {
-	able := o.Atlas.Seated() && !o.Rounds.Stalled() // to run a round, without which it can carry only what has been accepted
-	errands := o.neglected(able)
-	if o.stranded() {
-		o.askNeighbours(errands)
+func (t *turns) takeOver() {
+	able := t.Atlas.Seated() && !t.Rounds.Stalled() // to run a round, without which it can carry only what has been accepted
+	deliveries := t.neglected(able)
+	if t.stranded() {
+		t.askNeighbours(deliveries)
 		return
 	}
-	for _, e := range errands {
-		e.faced = e.faced && !o.reached[o.destination(e)]
+	for _, d := range deliveries {
+		d.faced = d.faced && !t.reached[t.destination(d)]
 	}
-	clear(o.reached)
+	clear(t.reached)
 	rounds := maxCertified
-	for _, e := range errands[:min(len(errands), maxOffered)] {
-		k := kind{o.Book.Payer(e.slot), o.destination(e)}
+	for _, d := range deliveries[:min(len(deliveries), maxOffered)] {
+		k := kind{t.Book.Payer(d.slot), t.destination(d)}
 		switch {
-		case o.owes(e, k):
-			e.faced = o.takeUp(e, able, &rounds) && e.kept
-			o.probed[k] = true
-		case o.takeovers.Allows(o.Env.Now) && o.takeUp(e, able, &rounds):
-			o.takeovers.Take(o.Env.Now, 1)
+		case t.owes(d, k):
+			d.faced = t.takeUp(d, able, &rounds) && d.kept
+			t.probed[k] = true
+		case t.takeovers.Allows(t.Env.Now) && t.takeUp(d, able, &rounds):
+			t.takeovers.Take(t.Env.Now, 1)
 		}
 	}
 }
 
 // owes reports whether an offer in this turn needs no leave. The section's word does not count against accepted
 // mail, since a third and one loaded member can give it.
-func (o *Outbox) owes(e *errand, k kind) bool {
+func (t *turns) owes(d *pendingDelivery, k kind) bool {
 	switch {
-	case !e.kept:
-		return !o.probed[k] && !o.Env.Loaded()
-	case o.Env.Lagging():
-		return !o.probed[k] && len(o.probed) < loadedProbes
+	case !d.kept:
+		return !t.probed[k] && !t.Env.Loaded()
+	case t.Env.Lagging():
+		return !t.probed[k] && len(t.probed) < loadedProbes
 	}
-	return !e.faced || !o.probed[k]
+	return !d.faced || !t.probed[k]
 }
 
 // neglected returns the outboxes that have been without a receipt for too long. It takes from each account in turn,
 // and within it for each destination, or what one member has stuffed in, or what waits for a dead section, would bury
 // the rest.
-func (o *Outbox) neglected(able bool) []*errand {
-	before := o.Env.Now.Add(-o.neglectedAfter())
-	_, serving := o.Atlas.Serving()
-	led := o.Leaders.AtWorkSince(o.Env.Now.Add(-patience))
-	errands := o.inOrder(func(e *errand) bool {
-		if e.offered || e.held == 0 || !e.since.Before(before) {
+func (t *turns) neglected(able bool) []*pendingDelivery {
+	before := t.Env.Now.Add(-t.neglectedAfter())
+	_, serving := t.Atlas.Serving()
+	led := t.Leaders.AtWorkSince(t.Env.Now.Add(-leaderTimeout))
+	deliveries := t.pending.inOrder(func(d *pendingDelivery) bool {
+		if d.offered || d.held == 0 || !d.since.Before(before) {
 			return false
 		}
-		idle := e.state == watched && e.rounds == 0
+		idle := d.state == standby && d.rounds == 0
 		switch {
-		case !o.Atlas.Own().Prefix.Contains(e.slot):
+		case !t.Atlas.Own().Prefix.Contains(d.slot):
 			return false
-		case e.kept:
+		case d.kept:
 			return idle || !able || !serving // a round that it waits for may never end
-		case led && o.onlyLate(e):
+		case led && t.onlyLate(d):
 			return false // its client and its coordinator see to it
 		}
 		return idle && able
 	})
-	o.Env.Rand.Shuffle(len(errands), func(i, j int) { errands[i], errands[j] = errands[j], errands[i] })
-	interleave(errands, o.destination)
-	interleave(errands, func(e *errand) allowance.Account { return o.Book.Payer(e.slot) })
-	interleave(errands, func(e *errand) bool { return e.kept }) // half of the turn is for what a client has been promised
-	return errands
+	t.Env.Rand.Shuffle(len(deliveries), func(i, j int) { deliveries[i], deliveries[j] = deliveries[j], deliveries[i] })
+	interleave(deliveries, t.destination)
+	interleave(deliveries, func(d *pendingDelivery) allowance.Account { return t.Book.Payer(d.slot) })
+	interleave(deliveries, func(d *pendingDelivery) bool { return d.kept }) // half of the turn is for what a client has been promised
+	return deliveries
 }
 
 // takeUp offers an outbox in this member's turn, and reports whether it could. So many more may be certified again.
-func (o *Outbox) takeUp(e *errand, able bool, rounds *int) bool {
-	_, serving := o.Atlas.Serving()
+func (t *turns) takeUp(d *pendingDelivery, able bool, rounds *int) bool {
+	_, serving := t.Atlas.Serving()
 	// With a handover near, the voters would not take all of it.
-	free := able && o.Book.Throttle.Spares(o.Env.Now, o.Env.Self.Key, o.Book.Weight(e.slot))
-	if stuck := !free || e.refused || !serving; e.kept && stuck && o.carryKept(e) {
-		o.Env.Counters.Takeovers++
-		e.offered, e.refused = true, false
+	free := able && t.Book.Throttle.Spares(t.Env.Now, t.Env.Self.Key, t.Book.Weight(d.slot))
+	if stuck := !free || d.refused || !serving; d.kept && stuck && t.coordinator.carryKept(d) {
+		t.Env.Counters.Takeovers++
+		d.offered, d.refused = true, false
 		return true
 	}
-	if !free && (!able || !e.kept) {
+	if !free && (!able || !d.kept) {
 		return false
 	}
-	if !free || o.bestCertificate(e) == nil {
-		if leave := e.kept || o.Leaders.Leads() || o.Rounds.MayProbe(); *rounds == 0 || !leave {
+	if !free || t.bestCertificate(d) == nil {
+		if leave := d.kept || t.Leaders.Leads() || t.Rounds.MayProbe(); *rounds == 0 || !leave {
 			return false
 		}
 		*rounds--
 	}
-	o.weigh(e, o.Ledger.Get(mail.Outbox, e.stream))
-	if o.retire(e) {
+	t.pending.weigh(d, t.Ledger.Get(mail.Outbox, d.stream))
+	if t.pending.retire(d) {
 		return false
 	}
-	o.Env.Counters.Takeovers++
-	e.offered = true
+	t.Env.Counters.Takeovers++
+	d.offered = true
 	if free {
-		o.offer(e, nil)
+		t.coordinator.offer(d, nil)
 	} else {
-		reach := o.reach(o.Ledger.Get(mail.Outbox, e.stream))
-		o.certifyAgain(e, reach, true, func(p *parcel) { o.dispatch(p, nil) })
+		reach := t.reach(t.Ledger.Get(mail.Outbox, d.stream))
+		t.coordinator.certifyAgain(d, reach, true, func(at *attempt) { t.dispatcher.dispatch(at, nil) })
 	}
 	return true
 }
 
-// interleave puts the first errand of each kind first, then the second of each, and so on.
-func interleave[K comparable](errands []*errand, kindOf func(*errand) K) {
-	ranks, taken := map[*errand]int{}, map[K]int{}
-	for _, e := range errands {
-		kind := kindOf(e)
-		ranks[e], taken[kind] = taken[kind], taken[kind]+1
+// interleave puts the first delivery of each kind first, then the second of each, and so on.
+func interleave[K comparable](deliveries []*pendingDelivery, kindOf func(*pendingDelivery) K) {
+	ranks, taken := map[*pendingDelivery]int{}, map[K]int{}
+	for _, d := range deliveries {
+		kind := kindOf(d)
+		ranks[d], taken[kind] = taken[kind], taken[kind]+1
 	}
-	slices.SortStableFunc(errands, func(a, b *errand) int { return ranks[a] - ranks[b] })
-}
-
-// onlyLate reports whether load explains why an errand has no receipt.
-func (o *Outbox) onlyLate(e *errand) bool {
-	return o.Env.Loaded() && o.Env.Now.Sub(e.since) < longestLate
+	slices.SortStableFunc(deliveries, func(a, b *pendingDelivery) int { return ranks[a] - ranks[b] })
 }

@@ -13,7 +13,8 @@ import (
 // The window is for mail that is on its way, and the circuit breaker for mail that is overdue.
 
 const (
-	// At its least it still fills a round and gives each member a turn, though batches wait for seconds. At its most it carries 10,000 messages a second at 0.8 s each.
+	// At its least it still fills a round and gives each member a turn, though batches wait for seconds. At its most it
+	// carries 10,000 messages a second at 0.8 s each.
 	leastWindow, firstWindow, mostWindow = 36, 48, 8192
 	// So many receipts narrow the window by one while the section is busy, or widen it by one while it is
 	// neither busy nor calm. While it is calm each does, so that a backlog soon finds out what can be carried.
@@ -91,7 +92,8 @@ func (b *breaker) add(section address.Prefix, messages int) {
 	}
 }
 
-// blocks reports whether a section, or a prefix of it that does not hold the node's own, has a share of its limit overdue.
+// blocks reports whether a section, or a prefix of it that does not hold the node's own, has a share of its limit
+// overdue.
 func (b *breaker) blocks(section, own address.Prefix, share float64) bool {
 	for p := section; len(b.byPrefix) > 0; p = p.Parent() {
 		if p != section && p.Covers(own) {
