@@ -90,17 +90,17 @@ func (d *doubted) honest(signed, kept, done int) (records []*stream.Record) {
 		}
 		head := trueChain[:d.between(least, len(trueChain))]
 		r := d.record(head, d.between(0, min(done, len(head))))
-		switch hearsay := d.anything(signed); {
-		case d.box == mail.Inbox && d.IntN(2) == 0 && hearsay.Head.Number > r.Head.Number && !d.Ledger.Records.Misses(hearsay, r.Head):
-			hearsay.Hearsay, hearsay.Firsthand, r = true, r.Head, hearsay
+		switch unverified := d.anything(signed); {
+		case d.box == mail.Inbox && d.IntN(2) == 0 && unverified.Head.Number > r.Head.Number && !d.Ledger.Records.Misses(unverified, r.Head):
+			unverified.Unverified, unverified.Verified, r = true, r.Head, unverified
 		case d.box == mail.Inbox:
 		case signer:
 			d.mark(r, d.between(kept, signed))
 			r.Forked = !r.Empty() && d.IntN(8) == 0
-		case d.IntN(2) == 0 && hearsay.Released.Number > r.Released.Number && hearsay.Held() > 0:
-			hearsay.Hearsay, hearsay.Firsthand, r = true, r.Released, hearsay
-		case d.IntN(3) == 0 && strings.HasPrefix(d.names[hearsay.Head], d.names[r.Released]):
-			r = d.record(d.names[hearsay.Head], int(r.Released.Number)) // the sender has given it another branch
+		case d.IntN(2) == 0 && unverified.Released.Number > r.Released.Number && unverified.Held() > 0:
+			unverified.Unverified, unverified.Verified, r = true, r.Released, unverified
+		case d.IntN(3) == 0 && strings.HasPrefix(d.names[unverified.Head], d.names[r.Released]):
+			r = d.record(d.names[unverified.Head], int(r.Released.Number)) // the sender has given it another branch
 		}
 		records = append(records, r)
 	}
@@ -120,8 +120,8 @@ func (d *doubted) loses(state *stream.Record, signed, kept, done int) bool {
 func (d *doubted) show(records ...*stream.Record) (shown []string) {
 	for _, r := range records {
 		s := fmt.Sprintf("(%s,%s] certified %d forked %v", d.names[r.Released], d.names[r.Head], r.Certified.Number, r.Forked)
-		if r.Hearsay {
-			s += " hearsay after " + d.names[r.Firsthand]
+		if r.Unverified {
+			s += " hearsay after " + d.names[r.Verified]
 		}
 		shown = append(shown, s+"\n")
 	}

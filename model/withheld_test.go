@@ -3,7 +3,7 @@ package model
 import "testing"
 
 // A reader drains two streams from three honest members and a liar. Each honest member lacks a stream's message, can
-// serve it, or has it only as hearsay. It may have a receipt if two have it in either way.
+// serve it, or has it only unverified. It may have a receipt if two have it in either way.
 
 const (
 	lacking = iota

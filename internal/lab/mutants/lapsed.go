@@ -34,7 +34,7 @@ func lapsedMutants() []mutant {
 		machines("TestAMemberVotesForNoHearsayInPlaceOfItsInbox"), "it votes: true",
 	}, {
 		"lapsed: a member that takes hearsay for its own", disputes,
-		"joined.Hearsay, joined.Firsthand = true, live.Witnessed()", "",
+		"joined.Unverified, joined.Verified = true, live.Witnessed()", "",
 		machines("TestMembersThatCopyARival"), "hold the message with the receipt",
 	}, {
 		"lapsed: catching up on a rival", disputes,
@@ -50,7 +50,7 @@ func lapsedMutants() []mutant {
 		machines("TestAMemberSignsNoReceiptForTheRival"), "message 1 it signs a receipt: true",
 	}, {
 		"lapsed: hearsay that stops a handover", scales,
-		"return record.Hearsay && record.Certified.Number == 0", "return false",
+		"return record.Unverified && record.Certified.Number == 0", "return false",
 		suite{pkg: "./model", tests: "TestTheHonestReportsSuffice"}, "no state satisfies",
 	}, {
 		"lapsed: passing over an outbox with an empty disk", disputes,
@@ -77,7 +77,7 @@ func lapsedMutants() []mutant {
 		"if in.Ledger.Holds(inbox, certificate.Position) || ", "if true || ",
 		machines("TestARivalOfAForgottenMessage"), "the rival has a receipt",
 	}, {
-		"forgotten: no receipt for hearsay that was acknowledged", "internal/protocol/stream/hearsay.go",
+		"forgotten: no receipt for hearsay that was acknowledged", "internal/protocol/stream/unverified.go",
 		"seen.Number >= s.Released.Number {", "true {",
 		machines("TestAStreamGoesOnThoughFewRemember"), "the next message is refused",
 	}, {
@@ -90,11 +90,11 @@ func lapsedMutants() []mutant {
 		machines("TestARivalOfAForgottenMessage"), "the rival is accepted",
 	}, {
 		"lapsed: passing over all evidence under an expired key", "internal/protocol/repair/evidence.go",
-		"careful := c.mends() ||", "careful := c.mends() || !ec.atlas.Live(ec.atlas.Own().Key) ||",
+		"careful := c.bestEffort() ||", "careful := c.bestEffort() || !ec.atlas.Live(ec.atlas.Own().Key) ||",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: passing over an outbox under an expired key", disputes,
-		"case c.Purpose != CatchUp || !exceeds(w.to, live) || rumour(w.to):", "case true:",
+		"case c.Purpose != CatchUp || !exceeds(w.to, live) || whollyUnverified(w.to):", "case true:",
 		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
 	}, {
 		"lapsed: passing over an outbox behind a gap", disputes,

@@ -65,7 +65,7 @@ func precopyMutants() []mutant {
 		machines("TestJunkBeyondACertifiedClaim"), "takes up no room",
 	}, {
 		"pre-copy: syncs are not throttled", "internal/protocol/repair/want.go",
-		"c.Purpose == Mend && im.book.Throttle.Imposed()", "false",
+		"c.Purpose == AntiEntropy && im.book.Throttle.Imposed()", "false",
 		throttling, "a way round the throttle",
 	}, {
 		"pre-copy: coordinators have no shares of their own", "internal/protocol/allowance/throttle.go",

@@ -5,7 +5,7 @@ func quarantineMutants() []mutant {
 	const quarantine = "internal/protocol/repair/quarantine.go"
 	return []mutant{{
 		"quarantine: believing a root's hearsay", quarantine,
-		"case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):", "case false:",
+		"case record.Box == mail.Inbox && (root.Unverified || record.Unverified):", "case false:",
 		machines("TestMailInDoubtWaitsForItsSource"), "before the source answers",
 	}, {
 		"quarantine: voting for mail that nobody witnesses", quarantine,

@@ -27,7 +27,7 @@ func (n *Node) storedBoxes() (*stream.Ledger, []*stream.Entry) {
 
 func describeBox(e *stream.Entry) string {
 	return fmt.Sprintf("box %d of #%x from %d to %d, certified %d, forked %v, hearsay %v, doubt %v, %d parts",
-		e.Box, e.Stream.Nonce[6:], e.Released.Number, e.Head.Number, e.Certified.Number, e.Forked, e.Hearsay, e.Doubt, len(e.Parts))
+		e.Box, e.Stream.Nonce[6:], e.Released.Number, e.Head.Number, e.Certified.Number, e.Forked, e.Unverified, e.Doubt, len(e.Parts))
 }
 
 // checkBoxes checks that each of a node's boxes has the messages that it says it has.

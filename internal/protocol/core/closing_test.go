@@ -208,7 +208,7 @@ func TestAMemberVotesOnlyForAStateThatItHoldsAndHasChecked(t *testing.T) {
 			*p = renewal(f.Over(c.empty))
 		},
 		"hearsay has no certificate": func(c *closing, f *attack.Facade, p *successor.Proposal) {
-			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position, Hearsay: true}}, c.item.Update)
+			f.Add(&stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: c.item.Stream, Head: c.item.Position, Unverified: true}}, c.item.Update)
 			*p = renewal(f.Over(c.empty))
 		},
 		"a fork is claimed": func(c *closing, f *attack.Facade, p *successor.Proposal) {

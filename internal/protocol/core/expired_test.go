@@ -518,7 +518,7 @@ func forgeARivalReceipt(t *testing.T, unconfirmed bool, held int) {
 	}
 }
 
-// The leader forges a certificate for a longer chain than two members have signed a receipt for, and admits that it is hearsay.
+// The leader forges a certificate for a longer chain than two members have signed a receipt for, and admits that it is unverified.
 func TestAMemberVotesForNoHearsayInPlaceOfItsInbox(t *testing.T) {
 	t.Parallel()
 	for name, rival := range map[string]bool{"control, it extends the inbox": false, "it is a rival": true} {
@@ -539,7 +539,7 @@ func TestAMemberVotesForNoHearsayInPlaceOfItsInbox(t *testing.T) {
 			messages = slices.Concat(messages, s.write(1, 1))
 			f := attack.NewFacade(w.victim.store)
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: w.item.Stream, Head: w.item.Position}}, w.item.Update)
-			record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Hearsay: true}}
+			record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Unverified: true}}
 			f.Add(record, stream.Update{Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}})
 			if votes := w.votesAfter(7*time.Hour, f, 1); votes == rival {
 				t.Errorf("it votes: %v", votes)

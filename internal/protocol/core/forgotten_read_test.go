@@ -74,7 +74,7 @@ func TestAStreamGoesOnThoughFewRememberTheMailThatWasRead(t *testing.T) {
 	}
 }
 
-// An old copy of the sender signs other messages for numbers that were read, and that the recipient's section has only as hearsay.
+// An old copy of the sender signs other messages for numbers that were read, and that the recipient's section has only unverified.
 func TestARivalOfReadMailThatFewRememberIsNotAccepted(t *testing.T) {
 	t.Parallel()
 	for name, rivals := range map[string]int{"one rival": 1, "a longer chain": 5} {
@@ -95,13 +95,13 @@ func TestARivalOfReadMailThatFewRememberIsNotAccepted(t *testing.T) {
 	}
 }
 
-// The member has messages 3 to 6 as hearsay, and the recipient has acknowledged the fourth.
+// The member has messages 3 to 6 as unverified, and the recipient has acknowledged the fourth.
 func TestOfHearsayAMemberSignsOnlyForWhatWasAcknowledged(t *testing.T) {
 	t.Parallel()
 	w, _ := reviveAfterReading(t, 4, 2)
 	victim, s, rival := w.nodes[17], w.writer(0), w.writer(0)
 	messages := s.write(6, 1)
-	if e := w.box(victim, mail.Inbox, &s); !e.Hearsay || e.Head != s.at {
+	if e := w.box(victim, mail.Inbox, &s); !e.Unverified || e.Head != s.at {
 		t.Fatalf("its inbox is %+v", e.Summary)
 	}
 	rival.write(4, 2)

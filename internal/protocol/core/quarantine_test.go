@@ -176,10 +176,10 @@ func TestOnlyAQuorumDisownsMail(t *testing.T) {
 func TestAMemberVotesForMailInDoubtOnlyAsHearsay(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		off       time.Duration
-		hearsay   bool
-		firsthand int
-		votes     bool
+		off        time.Duration
+		unverified bool
+		verified   int
+		votes      bool
 	}{
 		"control, the key is live": {0, false, 0, true}, "as hearsay": {7 * time.Hour, true, 0, true},
 		"as certified": {7 * time.Hour, false, 0, false}, "partly as certified": {7 * time.Hour, true, 1, false},
@@ -190,7 +190,7 @@ func TestAMemberVotesForMailInDoubtOnlyAsHearsay(t *testing.T) {
 			w.seal()
 			s := w.writer(0)
 			messages := s.write(2, 1)
-			record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Hearsay: c.hearsay, Firsthand: messages[c.firsthand].After}}
+			record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: s.stream, Head: s.at, Unverified: c.unverified, Verified: messages[c.verified].After}}
 			f := attack.NewFacade(w.victim.store)
 			f.Add(&stream.Record{Summary: stream.Summary{Stream: s.stream, Head: w.item.Position}}, w.item.Update)
 			f.Add(record, stream.Update{Messages: messages, Evidence: stream.Evidence{Attestation: w.attest(mail.Outbox, &s)}})
@@ -396,7 +396,7 @@ func TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed(t *testing.T) {
 			} else {
 				w.reviveAll()
 			}
-			if w.run(10 * time.Minute); !w.box(far[1], mail.Inbox, &s).Hearsay {
+			if w.run(10 * time.Minute); !w.box(far[1], mail.Inbox, &s).Unverified {
 				t.Fatal("the root does not have the rival")
 			}
 			w.pass = nil
@@ -407,7 +407,7 @@ func TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed(t *testing.T) {
 	}
 }
 
-// The forger shows its mail as certified. A member has the same as hearsay when it starts to copy that, and drops it before the answer comes.
+// The forger shows its mail as certified. A member has the same as unverified when it starts to copy that, and drops it before the answer comes.
 func TestMailThatIsDisownedDuringASyncDoesNotComeBackAsCertified(t *testing.T) {
 	t.Parallel()
 	var rival writer

@@ -179,7 +179,7 @@ func outlastQuarantine(t *testing.T, r *rand.Rand) {
 		if count := w.recordedAt(members, &writers[i]); count < len(members) {
 			for _, n := range w.nodes {
 				e := w.box(n, mail.Inbox, &writers[i])
-				t.Log(n.Endpoint, w.status(n).Stage, w.status(n).Ref, e.Head.Number, e.Hearsay, e.Firsthand.Number)
+				t.Log(n.Endpoint, w.status(n).Stage, w.status(n).Ref, e.Head.Number, e.Unverified, e.Verified.Number)
 			}
 			t.Fatalf("%d of %d members hold the %d messages of stream %d", count, len(members), writers[i].at.Number, i)
 		}

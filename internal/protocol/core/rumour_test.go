@@ -15,7 +15,7 @@ import (
 )
 
 // Two members hold the fifth message of a stream, and the third has its receipt and the sixth. After an outage the leader poses as a
-// witness to that receipt, so that the two might take it as hearsay, which is owed to nobody. Then it proposes the stream's first message alone.
+// witness to that receipt, so that the two might take it as unverified, which is owed to nobody. Then it proposes the stream's first message alone.
 func TestALeaderCannotTakeAStreamBackByTurningItIntoHearsay(t *testing.T) {
 	t.Parallel()
 	c := newClosing(t)

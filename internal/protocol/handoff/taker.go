@@ -73,7 +73,7 @@ func (k *Taker) Offered(from quorum.PublicKey, offer *peer.Bequest) {
 	}
 	if i < 0 {
 		c := k.repair.Copies.Start(&repair.Copy{
-			Purpose: repair.Mend, Stale: true, Background: true,
+			Purpose: repair.AntiEntropy, Stale: true, Background: true,
 			Root: offer.Root, Scope: t.Prefix, Sources: []chain.Contact{{Key: from}},
 		})
 		i, k.offers = len(k.offers), append(k.offers, &offered{from: from, since: k.env.Now, copy: c})

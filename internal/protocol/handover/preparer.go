@@ -146,7 +146,7 @@ func (p *preparer) copySnapshot(a *asker) (wait bool) {
 	own := a.key == p.env.Self.Key
 	if affordable := a.copy == nil && !own && p.fetcher.charge(a.key, comparison); affordable {
 		p.fetcher.expand(a.key, &a.snapshot)
-		a.copy = p.fetcher.start(a.key, &repair.Copy{Purpose: repair.Mend, Root: a.snapshot.Root})
+		a.copy = p.fetcher.start(a.key, &repair.Copy{Purpose: repair.AntiEntropy, Root: a.snapshot.Root})
 	}
 	if !t.Member {
 		return a.copy.Running()

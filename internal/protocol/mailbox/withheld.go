@@ -10,7 +10,7 @@ import (
 func (mb *Mailbox) withhold(r *reader, slot stream.Slot) {
 	box := r.boxes[slot]
 	e, ok := mb.Ledger.At(slot)
-	if !ok || !e.Hearsay || !box.backlog || len(r.withheld) == call.MaxWithheld {
+	if !ok || !e.Unverified || !box.backlog || len(r.withheld) == call.MaxWithheld {
 		return
 	}
 	if _, acknowledged := e.Acknowledged(r.device); max(box.sent, acknowledged) >= e.Witnessed().Number {

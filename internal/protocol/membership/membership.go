@@ -111,7 +111,7 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	r.Condition = func(asker quorum.PublicKey) (peer.Condition, *peer.Mark) {
 		return m.Recovery.Condition(), counters.Of(asker)
 	}
-	r.Prove, r.Proved, r.Heir = m.Recovery.Prove, m.Recovery.Proved, m.giver.OwesTo
+	r.Prove, r.Proved, r.Successor = m.Recovery.Prove, m.Recovery.Proved, m.giver.OwesTo
 	ledger.Versions.Retain(s.Frozen != nil)
 	if s.Placed {
 		a.Move(s.Address, chain.Neighbourhood)

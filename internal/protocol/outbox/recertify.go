@@ -19,7 +19,7 @@ func (o *Outbox) disown(m *peer.Recertify) {
 	if !known {
 		held = e.Released
 	}
-	if !serving || e.Hearsay || held == m.Position {
+	if !serving || e.Unverified || held == m.Position {
 		return
 	}
 	answer := &peer.Disowned{Key: own.Ref, Stream: m.Stream, Position: m.Position, Held: held, Forked: e.Forked}

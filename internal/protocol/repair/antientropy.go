@@ -81,7 +81,7 @@ func (a *antiEntropy) start(need int) {
 		limit = nudgeEvery // one peer may well be dead, and must not keep a nudge waiting
 	}
 	a.surveys.Stop(a.survey)
-	a.survey = a.surveys.start(Mend, need, false, nil)
+	a.survey = a.surveys.start(AntiEntropy, need, false, nil)
 	a.env.Set(&a.timer, limit, a.rest)
 }
 

@@ -20,9 +20,9 @@ import (
 
 const (
 	// A source has the timeout to answer, which is a beat while calm. The beat doubles with each silence,
-	// up to maxPatience, since the line may be slow.
-	beat        = time.Second
-	maxPatience = 8 * beat
+	// up to maxTimeout, since the line may be slow.
+	beat       = time.Second
+	maxTimeout = 8 * beat
 	// A copy looks at turnRecords differences in one turn, and then lets the node do other work for a moment.
 	turnRecords = 4096
 	moment      = time.Millisecond
@@ -37,10 +37,10 @@ type Purpose uint8
 
 // The purposes. The first five check evidence, and the others need none.
 const (
-	// Mend joins to the ledger whatever it can, and skips the rest. No promise rests on it.
-	Mend Purpose = iota
-	// Precopy is Mend beyond the members' allowances and the throttle, for a tree that is bound for the closing state
-	// anyway.
+	// AntiEntropy joins to the ledger whatever it can, and skips the rest. No promise rests on it.
+	AntiEntropy Purpose = iota
+	// Precopy is AntiEntropy beyond the members' allowances and the throttle, for a tree that is bound for the closing
+	// state anyway.
 	Precopy
 	// CatchUp joins all of the tree to the ledger.
 	CatchUp
@@ -100,7 +100,7 @@ type Copy struct {
 	atHorizon   bool                        // a Mirror has been through the boxes
 	disputes    disputes                    // for the purpose CatchUp
 	skipped     int
-	spurned     bool          // some of those were of unread mail that the ledger lacks, and may yet take
+	skippedMail bool          // some of those were of unread mail that the ledger lacks, and may yet take
 	left        []stream.Slot // those of which it will never take more
 	sought      int           // how many of the others it has asked their sources about
 	compared    int
@@ -115,7 +115,7 @@ type Copy struct {
 	turn     int                      // in Sources
 	refusals int                      // meagre answers in a row
 	rested   int                      // how many of those came before the last pause
-	patience time.Duration
+	timeout  time.Duration
 	rest     time.Duration // before the next Fetch
 	yielded  time.Duration // the sum of its rests
 	timer    env.Timer
@@ -135,7 +135,7 @@ func (c *Copy) Whole() bool { return c.Complete() && c.skipped == 0 }
 
 // HasTheMail reports whether a copy, which may be nil, has ended well and has skipped no unread mail but that which it
 // has Left.
-func (c *Copy) HasTheMail() bool { return c.Complete() && !c.spurned }
+func (c *Copy) HasTheMail() bool { return c.Complete() && !c.skippedMail }
 
 // Left returns, in order, the inboxes with mail that their sources can never certify again.
 func (c *Copy) Left() []stream.Slot {
@@ -153,11 +153,11 @@ func (c *Copy) Weight() int64 {
 // Compared is the number of differences that a copy has looked at.
 func (c *Copy) Compared() int { return c.compared }
 
-func (c *Copy) mends() bool { return c.Purpose == Mend || c.Purpose == Precopy }
+func (c *Copy) bestEffort() bool { return c.Purpose == AntiEntropy || c.Purpose == Precopy }
 func (c *Copy) trusted() bool {
 	return c.Purpose == Adopt || c.Purpose == Mirror || c.Purpose == AdoptTable
 }
-func (c *Copy) joins() bool { return c.mends() || c.Purpose == CatchUp }
+func (c *Copy) joins() bool { return c.bestEffort() || c.Purpose == CatchUp }
 
 // skips counts a record that was refused, and reports whether the copy goes on without it.
 func (c *Copy) skips(w *want, reason error) bool {
@@ -171,7 +171,7 @@ func (c *Copy) skips(w *want, reason error) bool {
 		return errors.Is(reason, errLapsed)
 	}
 	c.skipped++
-	return c.mends() && c.skipped <= maxSkipped
+	return c.bestEffort() && c.skipped <= maxSkipped
 }
 
 var errUndelivered = errors.New("the source does not deliver its tree")
@@ -222,7 +222,7 @@ func (cs *Copies) Start(c *Copy) *Copy {
 	default:
 	}
 	c.bytes = cs.ledger.Totals.Bytes()
-	c.session, c.patience, c.owed, c.disputes = cs.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}
+	c.session, c.timeout, c.owed, c.disputes = cs.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}
 	c.walk, cs.running = cs.trees.Walk(c.From, c.Root, within, uint8(c.session)), append(cs.running, c)
 	c.walk.SkipAbsent = c.Stale
 	if err != nil {
@@ -309,7 +309,7 @@ func (cs *Copies) take(c *Copy, pending []*want) (more bool, err error) {
 			if c.Stale && !errors.Is(err, errUnwelcome) {
 				cs.importer.takePart(c, w)
 			} else {
-				c.spurned = true
+				c.skippedMail = true
 			}
 		}
 		if len(c.wants) >= peer.MaxWants || seen >= turnRecords {
@@ -328,9 +328,9 @@ func (cs *Copies) take(c *Copy, pending []*want) (more bool, err error) {
 
 // ask sends the next Fetch.
 func (cs *Copies) ask(c *Copy) {
-	cs.env.Set(&c.timer, cs.env.Timeout()+c.patience-beat, func() {
+	cs.env.Set(&c.timer, cs.env.Timeout()+c.timeout-beat, func() {
 		if c.waiting {
-			c.turn, c.patience = c.turn+1, min(2*c.patience, maxPatience)
+			c.turn, c.timeout = c.turn+1, min(2*c.timeout, maxTimeout)
 		}
 		c.waiting, c.rested = false, c.refusals
 		for _, w := range c.wants {
@@ -382,11 +382,11 @@ func (cs *Copies) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 		cs.fail(c, errUnwelcome)
 		return
 	}
-	if !latest && got == (haul{}) {
+	if !latest && got == (gains{}) {
 		return // most likely it repeats an answer that came late
 	}
 	if latest {
-		c.patience = max(c.patience/2, beat)
+		c.timeout = max(c.timeout/2, beat)
 	}
 	if c.waiting && from == c.source().Key {
 		cs.answered(c, got)
@@ -397,14 +397,14 @@ func (cs *Copies) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 	cs.advance(c)
 }
 
-// haul is what an answer brought that was wanted.
-type haul struct {
+// gains is what an answer brought that was wanted.
+type gains struct {
 	bytes int
 	whole int // things that are as complete as one answer can make them
 	keys  int // of those
 }
 
-func (cs *Copies) store(c *Copy, m *peer.Fetched) (got haul) {
+func (cs *Copies) store(c *Copy, m *peer.Fetched) (got gains) {
 	got = cs.importer.storeKeys(c, &m.Keys)
 	missing := map[quorum.Hash]int{}
 	for _, hash := range c.walk.Missing() {
@@ -440,7 +440,7 @@ func (cs *Copies) store(c *Copy, m *peer.Fetched) (got haul) {
 
 // answered judges the source whose turn it is by its answer. One that sends little, and not all, loses
 // its turn. An only source may not do so twice running, since each answer has all the wants looked at again.
-func (cs *Copies) answered(c *Copy, got haul) {
+func (cs *Copies) answered(c *Copy, got gains) {
 	c.waiting = false
 	meagre := got.whole < c.asked && got.bytes < answerBytes/2
 	if meagre {

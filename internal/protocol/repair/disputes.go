@@ -9,7 +9,7 @@ import (
 )
 
 // A node that is catching up may have signed for mail whose evidence has expired since, and its report must have that
-// mail. So it takes it, but as hearsay, and never in place of mail that may be owed. An inbox it only extends. The
+// mail. So it takes it, but as unverified, and never in place of mail that may be owed. An inbox it only extends. The
 // messages after a receipt it takes without the receipt, if it holds the ones before them. Otherwise it goes through
 // the trees of enough members, and takes the earliest that it has been shown, or one that over a third witness. One
 // that has forgotten is not level until it has, unless the mail is promised to nobody, and no root can come to settle
@@ -60,21 +60,21 @@ func (dl *disputeLog) forgot() bool {
 	return own.Forgot
 }
 
-// noteHearsay marks a box's new record if it rests on evidence that has expired. It refuses it if that is a rival of an
-// inbox's mail, or if the node is only mending.
-func (im *importer) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Record) error {
+// noteUnverified marks a box's new record if it rests on evidence that has expired. It refuses it if that is a rival of
+// an inbox's mail, or if the node is only running anti-entropy.
+func (im *importer) noteUnverified(c *Copy, live *stream.Entry, joined *stream.Record) error {
 	switch {
 	case joined.Attested() == live.Attested():
-		joined.Hearsay, joined.Firsthand = live.Hearsay, live.Firsthand
+		joined.Unverified, joined.Verified = live.Unverified, live.Verified
 	case c.Purpose != Adopt && im.provisional(joined) && destroys(im.ledger, joined, live.Record()):
 		return errLapsed // only a root decides between the two
 	case c.Purpose == Adopt || !im.inDoubt(joined, im.env.Now):
-	case c.mends():
-		return errLapsed // the root may have it as hearsay, or the ledger when the copy began, and its source have disowned it since
+	case c.bestEffort():
+		return errLapsed // the root may have it as unverified, or the ledger when the copy began, and its source have disowned it since
 	case joined.Box == mail.Inbox && destroys(im.ledger, joined, live.Record()):
 		return errLapsed
 	default:
-		joined.Hearsay, joined.Firsthand = true, live.Witnessed()
+		joined.Unverified, joined.Verified = true, live.Witnessed()
 		if joined.Box == mail.Outbox {
 			joined.Doubt = stream.Unconfirmed
 		}
@@ -86,7 +86,7 @@ func (im *importer) noteHearsay(c *Copy, live *stream.Entry, joined *stream.Reco
 func (dl *disputeLog) weighLapsed(c *Copy, w *want) error {
 	live := dl.live(w)
 	switch {
-	case c.Purpose != CatchUp || !exceeds(w.to, live) || rumour(w.to):
+	case c.Purpose != CatchUp || !exceeds(w.to, live) || whollyUnverified(w.to):
 		return errLapsed
 	case dl.undisputed(c.source().Key, w.to, live):
 		return nil
@@ -98,8 +98,8 @@ func (dl *disputeLog) weighLapsed(c *Copy, w *want) error {
 // hold. All else that they hold is in the ledger by then. One that has forgotten must have seen them all.
 func (dl *disputeLog) undisputed(source quorum.PublicKey, record *stream.Record, live *stream.Entry) bool {
 	roster, forgot := dl.atlas.Own().Roster, dl.forgot()
-	// Hearsay without a certificate is owed to nobody, so it must not take the place of a chain that the node may have
-	// signed for.
+	// Unverified mail without a certificate is owed to nobody, so it must not take the place of a chain that the node
+	// may have signed for.
 	if dl.adjoins(live, record) || !forgot && record.Certified.Number == 0 && dl.ledger.Holds(live, record.Released) {
 		return false
 	}
@@ -134,8 +134,8 @@ func (dl *disputeLog) undisputed(source quorum.PublicKey, record *stream.Record,
 
 // mayPassOver reports whether a member that has forgotten may do without the mail of some disputes. While its key is
 // live, the others may yet make a root without it. After that it may, once all their trees show no certificate for more
-// than it holds. A quorum keeps the certificate of accepted mail, so the senders still have the rest. Taken as hearsay,
-// it would be owed to nobody either.
+// than it holds. A quorum keeps the certificate of accepted mail, so the senders still have the rest. Taken as
+// unverified, it would be owed to nobody either.
 func (dl *disputeLog) mayPassOver(left disputes) bool {
 	own := dl.atlas.Own()
 	if dl.atlas.Live(own.Key) {

@@ -169,9 +169,9 @@ func (ec *evidenceChecker) admit(c *Copy, w *want, a *mail.Attestation) error {
 
 // lapsed reports whether evidence is too old for a copy that changes the ledger. Only a promise justifies trusting a
 // key that has expired: a node that is catching up may have signed for the mail, and will report it even if the
-// section's own key has expired too. It takes an inbox's as hearsay. A receipt would erase mail, and has to be weighed
-// first.
+// section's own key has expired too. It takes an inbox's as unverified. A receipt would erase mail, and has to be
+// weighed first.
 func (ec *evidenceChecker) lapsed(c *Copy, evidence *mail.Attestation) bool {
-	careful := c.mends() || c.Purpose == CatchUp && evidence.Box == mail.Inbox
+	careful := c.bestEffort() || c.Purpose == CatchUp && evidence.Box == mail.Inbox
 	return careful && !ec.atlas.Table.Fresh(evidence.Key, ec.env.Now)
 }

@@ -15,8 +15,9 @@ import (
 
 // The horizon is the third kind of record. It never changes under a key, so every tree has that of the key's root.
 //
-// A box's end (Summary.Ends) has no evidence. No copy takes it from a fellow, and a closing state has it only if over
-// a third of the members report it, since one of those is honest. The next root is that state without its due boxes.
+// A box's end (Summary.Ends) has no evidence. No copy takes it from another member, and a closing state has it only if
+// over a third of the members report it, since one of those is honest. The next root is that state without its due
+// boxes.
 
 var horizonRange = merkle.Range{First: stream.HorizonKey, Last: stream.HorizonKey}
 

@@ -22,7 +22,7 @@ import (
 // If a quorum of its source cannot certify it again, no section can take it, though it may still have had a receipt.
 // Then it stays an orphan wherever the node goes, and nobody waits for it. The node hands it back to a source that has
 // only forgotten it, and otherwise only a salvage reads it. So mail that the node has witnessed is an orphan too for as
-// long as its section has it only as hearsay.
+// long as its section has it only unverified.
 
 const (
 	// orphanBatch is how many of them are looked at in one turn.
@@ -59,7 +59,7 @@ type offer struct {
 var orphansKey = kv.Key(kv.Self, []byte("orphans"))
 
 // orphaned reports whether a box has unread mail, on evidence that was live, beyond another record of it. That one's
-// hearsay may be a forged rival.
+// unverified mail may be a forged rival.
 func orphaned(box, other *stream.Summary) bool {
 	return box.Box == mail.Inbox && box.Witnessed().Number > max(box.Released.Number, other.Witnessed().Number)
 }
@@ -140,7 +140,7 @@ func (o *Orphans) setAside(live *stream.Entry, root *stream.Record) error {
 		return nil
 	}
 	record := live.Record()
-	record.Head, record.Hearsay, record.Firsthand = live.Witnessed(), false, mail.Position{}
+	record.Head, record.Unverified, record.Verified = live.Witnessed(), false, mail.Position{}
 	orphans, err := o.trees.Update(o.root(), []merkle.Record{{Key: stream.KeyOf(live.Slot()), Value: wire.Encode(record)}})
 	o.setRoot(orphans, err)
 	return err
@@ -209,7 +209,7 @@ func (o *Orphans) seek(c *Copy, w *want) (part mail.Position, asked bool) {
 		c.left = append(c.left, w.slot)
 		return part, false
 	}
-	if c.spurned, c.sought = true, c.sought+1; c.sought <= offerQuestions {
+	if c.skippedMail, c.sought = true, c.sought+1; c.sought <= offerQuestions {
 		o.hooks.Question(w.to.Stream, w.to.Head)
 	} else {
 		o.hooks.Reclaim(w.to.Stream, w.to.Head)
@@ -240,13 +240,13 @@ func (im *importer) takePart(c *Copy, w *want) {
 	}
 }
 
-// Reclaimed takes a live certificate for an inbox, which the caller has checked. It confirms hearsay. An orphan goes
-// back in its box with it, and the others copy it from there.
+// Reclaimed takes a live certificate for an inbox, which the caller has checked. It confirms unverified mail. An orphan
+// goes back in its box with it, and the others copy it from there.
 func (o *Orphans) Reclaimed(a *mail.Attestation) {
 	slot := stream.SlotOf(mail.Inbox, a.Stream)
 	o.ledger.Records.KeepEvidence(slot, stream.Evidence{Attestation: a})
 	record, live := o.recordIn(o.root(), slot), o.ledger.Get(mail.Inbox, a.Stream)
-	if live.Hearsay && o.ledger.Holds(live, a.Position) {
+	if live.Unverified && o.ledger.Holds(live, a.Position) {
 		_, _ = o.ledger.Apply(&stream.Update{Box: mail.Inbox, Stream: a.Stream, Evidence: stream.Evidence{Attestation: a}}, a.Position) // it has no messages to refuse
 		if live = o.ledger.Get(mail.Inbox, a.Stream); o.quarantine.undenied(live) != live.Head && o.based() {
 			o.quarantine.pursue(live)

@@ -39,7 +39,7 @@ func (ss *Surveys) copyMember(s *Survey, member chain.Contact, root quorum.Hash)
 // reviewPilot is for each poll. It stops waiting for a pilot whose source has fallen silent, or that takes too long.
 func (ss *Surveys) reviewPilot(s *Survey) {
 	if p := &s.pilot; p.first != nil {
-		p.over = p.over || p.first.patience > 2*beat || s.waited >= maxPilot
+		p.over = p.over || p.first.timeout > 2*beat || s.waited >= maxPilot
 		ss.startQueued(s)
 	}
 }

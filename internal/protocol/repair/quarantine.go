@@ -15,9 +15,9 @@ import (
 )
 
 // Mail that few reports have, on evidence that has expired, may be forged. Or it may have a receipt, from members that
-// are slow or have old disks. Only its source can tell. So a closing state keeps it, but as hearsay, as far as no more
-// than a third of the members witness it. Nobody signs for it or serves it. Each member asks the source, and either
-// gets a live certificate or hears from a quorum that it has a rival.
+// are slow or have old disks. Only its source can tell. So a closing state keeps it, but as unverified, as far as no
+// more than a third of the members witness it. Nobody signs for it or serves it. Each member asks the source, and
+// either gets a live certificate or hears from a quorum that it has a rival.
 //
 // A receipt that few reports have puts its outbox in doubt (doubt.go), and stays only if messages are held behind it.
 
@@ -49,11 +49,11 @@ func (ar *Arbiter) witnessed(inbox *stream.Record, reports []quorum.Hash) mail.P
 	return slices.MaxFunc(append(enough, ar.reach(inbox, ar.recordIn(own.Root, inbox.Slot()))), byNumber)
 }
 
-// believe marks what an inbox holds beyond a position as hearsay, unless there is live evidence for it.
-func (ar *Arbiter) believe(inbox *stream.Record, firsthand mail.Position, at time.Time) {
-	inbox.Hearsay, inbox.Firsthand = false, mail.Position{}
-	if firsthand != inbox.Head && ar.inDoubt(inbox, at) {
-		inbox.Hearsay, inbox.Firsthand = true, firsthand
+// believe marks what an inbox holds beyond a position as unverified, unless there is live evidence for it.
+func (ar *Arbiter) believe(inbox *stream.Record, verified mail.Position, at time.Time) {
+	inbox.Unverified, inbox.Verified = false, mail.Position{}
+	if verified != inbox.Head && ar.inDoubt(inbox, at) {
+		inbox.Unverified, inbox.Verified = true, verified
 	}
 }
 
@@ -100,7 +100,7 @@ func (ar *Arbiter) Quarantine(state quorum.Hash, reports []quorum.Hash) (quorum.
 				if record.Doubt != stream.Sure || ar.unconfirmed(record, reports, ar.soon()) {
 					record.Doubt = stream.Unconfirmed
 				}
-			case record.Hearsay || ar.inDoubt(record, ar.soon()):
+			case record.Unverified || ar.inDoubt(record, ar.soon()):
 				ar.believe(record, ar.witnessed(record, reports), ar.soon())
 			}
 			if record.Ends > 0 {
@@ -130,7 +130,7 @@ func (ar *Arbiter) review(c *Copy, w *want) error {
 		return nil
 	}
 	inbox, claimed := w.to, w.to.Witnessed()
-	if !inbox.Hearsay && (claimed == w.from.Witnessed() || !ar.inDoubt(inbox, ar.env.Now)) {
+	if !inbox.Unverified && (claimed == w.from.Witnessed() || !ar.inDoubt(inbox, ar.env.Now)) {
 		return nil
 	}
 	rooted := ar.witnessed(inbox, nil)
@@ -166,22 +166,22 @@ func (im *importer) inherit(record, root *stream.Record, live *stream.Entry) {
 	case record.Box == mail.Outbox:
 		record.Doubt = root.Doubt
 		im.settleDoubt(record)
-	case record.Box == mail.Inbox && (root.Hearsay || record.Hearsay):
+	case record.Box == mail.Inbox && (root.Unverified || record.Unverified):
 		im.arbiter.believe(record, slices.MaxFunc([]mail.Position{im.arbiter.reach(record, root), im.arbiter.reach(record, live.Record())}, byNumber), im.env.Now)
 	}
 }
 
-func quarantined(record *stream.Record) bool { return record.Box == mail.Inbox && record.Hearsay }
+func quarantined(record *stream.Record) bool { return record.Box == mail.Inbox && record.Unverified }
 
-// owed returns a record without what it may yet be told to drop: an inbox's hearsay, or an outbox's doubt.
+// owed returns a record without what it may yet be told to drop: an inbox's unverified mail, or an outbox's doubt.
 func owed(record *stream.Record) *stream.Record {
 	rest := *record
 	if rest.Doubt = stream.Sure; !quarantined(record) {
 		return &rest
 	}
-	rest.Head = slices.MaxFunc([]mail.Position{record.Released, record.Firsthand}, byNumber)
-	if rest.Head == record.Firsthand {
-		rest.Hearsay, rest.Firsthand = false, mail.Position{}
+	rest.Head = slices.MaxFunc([]mail.Position{record.Released, record.Verified}, byNumber)
+	if rest.Head == record.Verified {
+		rest.Unverified, rest.Verified = false, mail.Position{}
 	}
 	return &rest
 }
@@ -192,19 +192,19 @@ type Quarantine struct {
 	hooks *Hooks
 
 	questioning env.Timer
-	// denied is the earliest position of an inbox's hearsay of which its source has been found to hold a rival.
+	// denied is the earliest position of an inbox's unverified mail of which its source has been found to hold a rival.
 	denied map[stream.Slot]mail.Position
 }
 
-// question asks the sources about some of the inboxes that hold hearsay, and goes on for as long as any does.
+// question asks the sources about some of the inboxes that hold unverified mail, and goes on for as long as any does.
 func (q *Quarantine) question() {
 	if q.questioning.Running() {
 		return
 	}
-	inboxes := q.ledger.Doubted()
+	inboxes := q.ledger.UnverifiedInboxes()
 	maps.DeleteFunc(q.denied, func(slot stream.Slot, _ mail.Position) bool {
 		e, ok := q.ledger.At(slot)
-		return !ok || !e.Hearsay
+		return !ok || !e.Unverified
 	})
 	if len(inboxes) == 0 {
 		return
@@ -221,22 +221,22 @@ func (q *Quarantine) question() {
 	}
 }
 
-// undenied returns how far an inbox goes without the hearsay that its source has disowned.
+// undenied returns how far an inbox goes without the unverified mail that its source has disowned.
 func (q *Quarantine) undenied(e *stream.Entry) mail.Position {
 	denied, ok := q.denied[e.Slot()]
-	if !ok || !e.Hearsay || !q.ledger.Holds(e, denied) {
+	if !ok || !e.Unverified || !q.ledger.Holds(e, denied) {
 		return e.Head
 	}
 	last, _ := q.ledger.Position(e, max(denied.Number-1, owed(e.Record()).Head.Number))
 	return last
 }
 
-// pursue drops an inbox's hearsay that has been disowned, and makes way for the true mail, or else asks about the rest.
-// What is left must have a live certificate first. Nobody could copy a report whose head has none, so the key could
-// never be closed.
+// pursue drops an inbox's unverified mail that has been disowned, and makes way for the true mail, or else asks about
+// the rest. What is left must have a live certificate first. Nobody could copy a report whose head has none, so the key
+// could never be closed.
 func (q *Quarantine) pursue(e *stream.Entry) {
 	rest := e.Record()
-	rest.Head, rest.Hearsay, rest.Firsthand = q.undenied(e), false, mail.Position{}
+	rest.Head, rest.Unverified, rest.Verified = q.undenied(e), false, mail.Position{}
 	if rest.Head == e.Head || rest.Head.Number > 0 && !q.fresh(rest, q.env.Now) {
 		q.hooks.Question(e.Stream, rest.Head)
 		return
@@ -249,7 +249,7 @@ func (q *Quarantine) pursue(e *stream.Entry) {
 // number.
 func (q *Quarantine) Disowned(name mail.Stream, asked mail.Position, beyond uint64) {
 	live := q.ledger.Get(mail.Inbox, name)
-	if !live.Hearsay || !q.ledger.Holds(live, asked) || beyond >= min(asked.Number, q.undenied(live).Number) || !q.based() {
+	if !live.Unverified || !q.ledger.Holds(live, asked) || beyond >= min(asked.Number, q.undenied(live).Number) || !q.based() {
 		return
 	}
 	if denied, known := q.ledger.Position(live, beyond+1); known {

@@ -77,8 +77,9 @@ type Hooks struct {
 	// Question is Reclaim for a position that may be forged. Package inbox sets it too, and brings a denial to
 	// Disowned.
 	Question func(mail.Stream, mail.Position)
-	// Heir reports whether a node is of a section that has yet to take this one's mail. Package membership sets it.
-	Heir func(quorum.PublicKey) bool
+	// Successor reports whether a node is of a section that has yet to take this one's mail. Package membership sets
+	// it.
+	Successor func(quorum.PublicKey) bool
 }
 
 // New returns the part.
@@ -144,7 +145,7 @@ func (r *Repair) Flush() bool {
 // Fetch answers a peer.
 func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
 	answer, room := &peer.Fetched{Session: m.Session}, answerBytes
-	if related := r.trust.Related(from); related || r.Heir(from) {
+	if related := r.trust.Related(from); related || r.Successor(from) {
 		for i := 0; i < len(m.Nodes) && room > 0; i++ {
 			if node, ok := r.trees.Node(m.Nodes[i]); ok {
 				answer.Nodes, room = append(answer.Nodes, node), room-len(node)

@@ -32,7 +32,7 @@ func section(t *testing.T) (members []member) {
 		book, accounts := allowance.New(n.Self.Key, limits.Waiting()), space.Open(ledger, limits)
 		r := repair.New(n.Env, n.Atlas, trust.New(n.Env, n.Atlas, nil, nil, nil), ledger, book, accounts)
 		r.Condition = func(quorum.PublicKey) (peer.Condition, *peer.Mark) { return peer.Condition{}, nil }
-		r.Heir = func(quorum.PublicKey) bool { return false }
+		r.Successor = func(quorum.PublicKey) bool { return false }
 		r.Rebase(n.Atlas.Own().Ref)
 		members = append(members, member{n, ledger, r})
 	}
@@ -104,7 +104,7 @@ func TestWhatACopyDoesWithARecordThatHasNoEvidence(t *testing.T) {
 		purpose                repair.Purpose
 		complete, whole, taken bool
 	}{
-		"anti-entropy skips it": {purpose: repair.Mend, complete: true},
+		"anti-entropy skips it": {purpose: repair.AntiEntropy, complete: true},
 		"catching up fails":     {purpose: repair.CatchUp},
 		"a report fails":        {purpose: repair.Report},
 		"a proposal fails":      {purpose: repair.Proposal},

@@ -16,7 +16,7 @@ import (
 // There is one rule, for each box by itself: the state must satisfy the reports of all but a third of the members.
 // Whatever a quorum has signed for is in one of those, since over a third are honest and have signed. A state satisfies
 // a report if it keeps all of its mail, or if what it drops is owed to nobody. That is so if the report has it only as
-// hearsay, or if over a third of the members have seen live evidence against it, since one of those is honest.
+// unverified mail, or if over a third of the members have seen live evidence against it, since one of those is honest.
 //
 // The honest members' reports are enough for that. They have seen only one chain certified. And over a third of the
 // members are honest and signed for each message of an outbox, so either all of those have released it or one still
@@ -59,8 +59,10 @@ func (s Scales) Keeps(state, old *stream.Record) bool {
 	return old.Empty() || s.covers(state, old) && (!destroys(s.Ledger, state, old) || !s.InDoubt(state))
 }
 
-// rumour reports whether all that an outbox holds is behind hearsay, and has no certificate.
-func rumour(record *stream.Record) bool { return record.Hearsay && record.Certified.Number == 0 }
+// whollyUnverified reports whether all that an outbox holds is behind an unverified receipt, and has no certificate.
+func whollyUnverified(record *stream.Record) bool {
+	return record.Unverified && record.Certified.Number == 0
+}
 
 // rivals reports whether two records of an inbox are known to be of different chains.
 func (s Scales) rivals(a, b *stream.Record) bool {
@@ -78,7 +80,7 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 		if !s.rivals(state, old) || old.Released.Number > state.Released.Number && s.Ledger.Records.Passes(state, old.Released) {
 			return false
 		}
-		if old.Hearsay && own.Number <= state.Head.Number && !s.Ledger.Records.Misses(state, own) {
+		if old.Unverified && own.Number <= state.Head.Number && !s.Ledger.Records.Misses(state, own) {
 			return true
 		}
 		against = func(witness *stream.Record, seen mail.Position) bool {
@@ -88,8 +90,8 @@ func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bo
 		if s.takesBack(state, old) {
 			return true
 		}
-		if rumour(old) || !s.covers(state, old) {
-			return rumour(old) && state.Doubt.Covers(old.Doubt)
+		if whollyUnverified(old) || !s.covers(state, old) {
+			return whollyUnverified(old) && state.Doubt.Covers(old.Doubt)
 		}
 		last := old.Head.Number
 		if s.Ledger.Records.Passes(old, state.Released) {

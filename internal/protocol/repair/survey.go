@@ -104,11 +104,11 @@ func (ss *Surveys) start(purpose Purpose, need int, back bool, enough func(*Surv
 		}
 	}
 	ss.running = append(ss.running, s)
-	if purpose == Mend && need == 1 {
+	if purpose == AntiEntropy && need == 1 {
 		s.members = s.members[:min(1, len(s.members))]
 	}
 	asked := s.members // any of them may have the mark that shows an old disk
-	if purpose == Mend {
+	if purpose == AntiEntropy {
 		asked = asked[:min(need+spares, len(asked))]
 	}
 	ss.poll(s, asked)
@@ -135,7 +135,7 @@ func (ss *Surveys) poll(s *Survey, members []chain.Contact) {
 		s.waited += pause
 		ss.poll(s, s.members)
 	})
-	s.pause = min(2*s.pause, maxPatience/2)
+	s.pause = min(2*s.pause, maxTimeout/2)
 }
 
 // Hasten has a survey that is running ask again soon, because the members' conditions are changing.
@@ -180,7 +180,7 @@ func (ss *Surveys) count(s *Survey) {
 	}
 	ss.env.Stop(&s.timer)
 	// Those who are copied first are the ones with nothing new, so in the background the others go on.
-	if s.purpose != Mend {
+	if s.purpose != AntiEntropy {
 		ss.Stop(s)
 	}
 }

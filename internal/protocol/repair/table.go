@@ -47,7 +47,7 @@ func (w *want) key() chain.Ref {
 }
 
 // storeKeys takes a source's proof, and counts the keys that a copy no longer lacks.
-func (im *importer) storeKeys(c *Copy, proof *table.Proof) (got haul) {
+func (im *importer) storeKeys(c *Copy, proof *table.Proof) (got gains) {
 	if len(proof.Keys) == 0 {
 		return got
 	}

@@ -87,11 +87,11 @@ func (im *importer) parse(c *Copy, differences []merkle.Difference) (wants []*wa
 		if c.Stale {
 			w.from = im.live(w).Record()
 		}
-		if c.mends() && w.to.Forked {
+		if c.bestEffort() && w.to.Forked {
 			w.to.Head = w.to.Certain() // its other messages count against no allowance, and no promise needs them
 		}
 		switch { // a doubt has no evidence, so a member takes another's only where it may have had it itself
-		case c.mends() || c.Stale:
+		case c.bestEffort() || c.Stale:
 			w.to.Doubt = stream.Sure
 		case c.Purpose == CatchUp && w.to.Doubt != stream.Sure:
 			w.to.Doubt = stream.Suspected
@@ -114,8 +114,8 @@ func trimToOwed(record, own *stream.Record) {
 	if record.Box == mail.Outbox {
 		// The section will certify the accepted messages again, on their sender's signature.
 		record.Head, record.Certified, record.Forked = record.Certain(), mail.Position{}, false
-	} else if record.Hearsay && orphaned(&record.Summary, &own.Summary) {
-		record.Head, record.Hearsay, record.Firsthand = record.Firsthand, false, mail.Position{} // the rest may be forged
+	} else if record.Unverified && orphaned(&record.Summary, &own.Summary) {
+		record.Head, record.Unverified, record.Verified = record.Verified, false, mail.Position{} // the rest may be forged
 	}
 }
 
@@ -159,7 +159,7 @@ func (im *importer) try(c *Copy, w *want) error {
 	case (c.joins() || c.Purpose == Report) && im.arbiter.overfull(w.to, 0), (c.Purpose == Proposal || c.Purpose == Cover) && im.arbiter.overfull(w.to, closingRuns):
 		return errOverfull
 	case c.Stale && im.lacksMail(w) && w.to.Head.Number <= live.Head.Number:
-		return errLapsed // the inbox has it or a rival as hearsay, and only the source can say which to keep
+		return errLapsed // the inbox has it or a rival as unverified, and only the source can say which to keep
 	case c.joins() && im.ledger.Records.Covers(live.Record(), w.to):
 		return nil
 	case !c.trusted() && !im.evidence.topSigned(w, live):
@@ -170,7 +170,7 @@ func (im *importer) try(c *Copy, w *want) error {
 		return im.evidence.checkAck(w, live) // which is all that a union may take from it
 	case c.Purpose == Cover && (w.from.Empty() || w.to.Box == mail.Inbox && !c.Thorough):
 		return errUncovered
-	case c.Purpose == Mend && im.unwelcome(live, w.to), c.Purpose == Precopy && im.lacksRoom(live, w.to):
+	case c.Purpose == AntiEntropy && im.unwelcome(live, w.to), c.Purpose == Precopy && im.lacksRoom(live, w.to):
 		return errUnwelcome
 	}
 	if err := im.evidence.prove(c, w, live); err != nil {
@@ -242,11 +242,11 @@ func (im *importer) use(c *Copy, w *want, live *stream.Entry) error {
 		return errUncovered
 	case c.Purpose == Proposal:
 		return im.arbiter.review(c, w)
-	case c.Purpose == Mend && im.book.Throttle.Imposed() && !im.book.Throttle.Admits(im.env.Now, c.source().Key, im.states.weighRecord(w.to, live.Record())):
+	case c.Purpose == AntiEntropy && im.book.Throttle.Imposed() && !im.book.Throttle.Admits(im.env.Now, c.source().Key, im.states.weighRecord(w.to, live.Record())):
 		return errUnwelcome
 	case c.joins(), c.Purpose == Adopt && im.survives(live, w.to):
 		joined := im.ledger.Records.Join(im.joinable(c, live), w.to)
-		if err := im.noteHearsay(c, live, joined); err != nil {
+		if err := im.noteUnverified(c, live, joined); err != nil {
 			return err
 		}
 		if c.Purpose == Adopt {
@@ -293,7 +293,7 @@ func (im *importer) survives(live *stream.Entry, root *stream.Record) bool {
 	if own := live.Record(); im.provisional(own) && destroys(im.ledger, own, root) {
 		return false
 	}
-	return !live.Beyond(&root.Summary) || !live.Hearsay && live.Attestation != nil && im.atlas.Admits(live.Attestation) == nil
+	return !live.Beyond(&root.Summary) || !live.Unverified && live.Attestation != nil && im.atlas.Admits(live.Attestation) == nil
 }
 
 // request says what a want lacks.
@@ -318,16 +318,16 @@ func (im *importer) request(w *want) peer.Want {
 }
 
 // receive takes the answer to that. Bodies are stored only once the record is proved.
-func (im *importer) receive(w *want, piece *peer.Piece) haul {
+func (im *importer) receive(w *want, piece *peer.Piece) gains {
 	w.unanswered = nil
 	if !w.proved {
 		w.shown = piece
-		return haul{bytes: weight(piece), whole: 1}
+		return gains{bytes: weight(piece), whole: 1}
 	}
 	asked := im.request(w)
 	w.next = im.ledger.Stage(w.to, w.next, piece.Messages)
 	staged := peer.Piece{Messages: piece.Messages[:asked.End.Number-w.next.Number]}
-	got := haul{bytes: weight(&staged)}
+	got := gains{bytes: weight(&staged)}
 	if w.next.Number <= asked.After || len(staged.Messages) == stream.MaxRun {
 		got.whole = 1
 	}

@@ -20,7 +20,7 @@ func (r *Rounds) considerLoss(key chain.Trusted, item *peer.Item) (o peer.Object
 	e := r.ledger.Get(item.Box, item.Stream)
 	if item.Box == mail.Outbox {
 		number, released := item.Position.Released()
-		sure := e.Doubt == stream.Sure && !e.Hearsay // or the receipt may be forged
+		sure := e.Doubt == stream.Sure && !e.Unverified // or the receipt may be forged
 		return o, !released || !sure || e.Released.Number < number
 	}
 	if !item.FromFarEnd() || !r.bearsOutLoss(key, e, item) {

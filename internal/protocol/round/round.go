@@ -364,8 +364,8 @@ func (r *Rounds) itemFor(request *Request, e *stream.Entry) (item peer.Item, err
 		request.Position = e.Released // a receipt has overtaken it, and its hash may be forgotten
 	}
 	if !r.holds(e, request.Position, request.Evidence) {
-		// A release may have overtaken it, or a handover rolled it back. Hearsay says nothing against it either.
-		if request.Position.Number < e.Released.Number || request.Position.Number > e.Head.Number || e.Hearsay {
+		// A release may have overtaken it, or a handover rolled it back. Unverified mail says nothing against it either.
+		if request.Position.Number < e.Released.Number || request.Position.Number > e.Head.Number || e.Unverified {
 			return item, mail.ErrUnavailable
 		}
 		return item, mail.ErrConflict

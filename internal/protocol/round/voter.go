@@ -198,7 +198,7 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	case errors.Is(err, mail.ErrSignature) || (verdict != nil && item.Box == mail.Inbox):
 		r.env.Reject("proposal", errors.Join(err, verdict))
 		o.Ground = peer.Unfit
-	case e.Hearsay:
+	case e.Unverified:
 		o.Ground = peer.Unfit // what it holds says nothing against the item
 	case item.Position.Number < e.Released.Number:
 		o.Ground = peer.Ahead
@@ -215,7 +215,7 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 // holds reports whether this node may sign for a position. Evidence, if any, has been checked.
 func (r *Rounds) holds(e *stream.Entry, position mail.Position, evidence *mail.Attestation) bool {
 	if e.Box == mail.Outbox {
-		return !e.Hearsay && r.ledger.Holds(e, position) && (!e.Forked || position.Number <= e.Certain().Number)
+		return !e.Unverified && r.ledger.Holds(e, position) && (!e.Forked || position.Number <= e.Certain().Number)
 	}
 	if position.Number > e.Witnessed().Number {
 		return position == e.Vouched() && e.Ack != nil && e.Ack.Position == position && e.Ack.Check(r.env.Net) == nil

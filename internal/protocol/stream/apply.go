@@ -22,7 +22,7 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 	} else {
 		err = l.applyInbox(slot, e, u, attested)
 	}
-	if l.confirm(e, attested); e.Attested() != before.Attested() || e.Hearsay != before.Hearsay {
+	if l.confirm(e, attested); e.Attested() != before.Attested() || e.Unverified != before.Unverified {
 		e.Attestation = nil
 		if u.FromFarEnd() && u.Attestation.Position == attested {
 			e.Attestation = u.Attestation
@@ -247,7 +247,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.Bodies.extend(slot, e, r.Head)
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
-	e.Hearsay, e.Firsthand, e.Doubt, e.Top = r.Hearsay, r.Firsthand, r.Doubt, r.Top
+	e.Unverified, e.Verified, e.Doubt, e.Top = r.Unverified, r.Verified, r.Doubt, r.Top
 	e.Ends = r.Ends
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)

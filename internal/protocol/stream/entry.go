@@ -59,10 +59,10 @@ type Summary struct {
 	// Forked marks an outbox whose sender signed two messages for one number. Beyond
 	// Certain, nobody can tell after a handover which was certified, so neither is signed again.
 	Forked bool
-	// Hearsay marks a box whose attested mark was copied from a fellow after its evidence had expired, and so may be
-	// forged. Firsthand is then the last mark that was not. See hearsay.go.
-	Hearsay   bool
-	Firsthand mail.Position
+	// Unverified marks a box whose attested mark was copied from a peer after its evidence had expired, and so may be
+	// forged. Verified is then the last mark that was not. See unverified.go.
+	Unverified bool
+	Verified   mail.Position
 	// Doubt is only an outbox's.
 	Doubt Doubt
 	// Top is the highest rank of any message that an outbox has held. A client that starts ranks its mail above that.
@@ -92,7 +92,7 @@ func (s *Summary) Code(c *wire.Coder) {
 	if flags >= topFollows {
 		s.codeTop(c)
 	}
-	s.codeHearsay(c)
+	s.codeUnverified(c)
 }
 
 // Slot returns where the box lies.

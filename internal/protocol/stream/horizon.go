@@ -66,10 +66,10 @@ func (c *Closure) FurthestHorizon(birth time.Time) Horizon {
 // Due is the Summary.Ends of a box that is to go at the next handover.
 const Due mail.Epoch = 1
 
-// Finished reports whether a box has a date, and holds neither mail nor hearsay. Only such a box may end.
+// Finished reports whether a box has a date, and holds neither mail nor unverified mail. Only such a box may end.
 // An outbox in doubt may too: a doubt guards only further messages, and any member can raise one.
 func (s *Summary) Finished() bool {
-	settled := !s.Hearsay && s.Held() == 0
+	settled := !s.Unverified && s.Held() == 0
 	return settled && s.Stream.Epoch() > 0 && !s.Empty()
 }
 

@@ -76,7 +76,7 @@ func (rs *Records) Join(records ...*Record) *Record {
 	}
 	// The furthest attested mark is settled first, since it decides which of the others' branches are dead.
 	joined := *slices.MaxFunc(records, func(a, b *Record) int { return order(a.Attested(), b.Attested()) })
-	joined.Hearsay, joined.Firsthand = false, mail.Position{}
+	joined.Unverified, joined.Verified = false, mail.Position{}
 	for _, r := range records {
 		if r.Certified.Number > joined.Certain().Number && rs.Passes(r, joined.Released) {
 			joined.Certified, joined.Head = r.Certified, r.Head

@@ -32,8 +32,8 @@ type Ledger struct {
 	Closure    Closure
 	Signatures Signatures
 
-	hearsay map[Slot]mail.Box
-	trimAt  []byte // the key at which Trim goes on
+	unverified map[Slot]mail.Box
+	trimAt     []byte // the key at which Trim goes on
 
 	// Changed is told of each change to an entry. It must not change the ledger.
 	Changed func(slot Slot, before, after *Entry)
@@ -42,7 +42,7 @@ type Ledger struct {
 // Open reads the totals of the ledger in a store.
 func Open(n *chain.Network, store kv.Store) *Ledger {
 	l := &Ledger{
-		net: n, store: store, hearsay: map[Slot]mail.Box{}, Changed: func(Slot, *Entry, *Entry) {},
+		net: n, store: store, unverified: map[Slot]mail.Box{}, Changed: func(Slot, *Entry, *Entry) {},
 		entries: entries{store: store, recent: map[Slot]*Entry{}},
 		Totals:  Totals{mailboxes: map[address.Address]int64{}, senders: map[quorum.PublicKey]*sender{}},
 	}
@@ -53,7 +53,7 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 	l.Each(address.Prefix{}, func(slot Slot, e *Entry) bool {
 		l.Totals.account(e, e.Bytes)
 		l.Totals.noteSender(&Entry{}, e)
-		l.noteHearsay(slot, e)
+		l.noteUnverified(slot, e)
 		l.Closure.note(slot, e)
 		if e.commit == l.Versions.commits {
 			l.Versions.changed[slot] = nil
@@ -118,7 +118,7 @@ func (l *Ledger) save(slot Slot, before, after *Entry) {
 	l.Totals.account(after, after.Bytes-before.Bytes)
 	notePast(l.store, before, after)
 	l.Totals.noteSender(before, after)
-	l.noteHearsay(slot, after)
+	l.noteUnverified(slot, after)
 	l.Closure.note(slot, after)
 	l.Versions.noteChange(slot, after)
 	l.Changed(slot, before, after)

@@ -55,7 +55,7 @@ func (r *Record) Code(c *wire.Coder) {
 		}
 		r.Ack.CodeSigned(c)
 	}
-	r.codeHearsay(c)
+	r.codeUnverified(c)
 	c.Require(r.Head.Number > 0 || !r.Empty() && r.Head == mail.Position{}, "the box is empty")
 }
 

@@ -10,38 +10,39 @@ import (
 )
 
 // A member that is catching up must take mail that it may have signed for, even if the evidence has expired. But
-// whoever has kept that key can forge such evidence. So the box says that its mark is hearsay, in the member's tree
+// whoever has kept that key can forge such evidence. So the box says that its mark is unverified, in the member's tree
 // too. The member neither signs for it nor counts as a witness to it, until live evidence or a root confirms it. A root
-// may have an inbox's mail as hearsay too. The one exception is a position that the recipient has acknowledged, for
+// may have an inbox's mail as unverified too. The one exception is a position that the recipient has acknowledged, for
 // which a member signs on the recipient's word.
 
-// codeHearsay also gives the box's end, which no box with hearsay has. The other fields must have been coded.
-func (s *Summary) codeHearsay(c *wire.Coder) {
-	const hearsay, ending uint8 = 1, 2
+// codeUnverified also gives the box's end, which no box with unverified mail has. The other fields must have been
+// coded.
+func (s *Summary) codeUnverified(c *wire.Coder) {
+	const unverified, ending uint8 = 1, 2
 	var kind uint8
-	if s.Hearsay {
-		kind = hearsay
+	if s.Unverified {
+		kind = unverified
 	} else if s.Ends > 0 && s.Finished() {
 		kind = ending
 	}
 	wire.Small(c, &kind, ending)
 	if c.Reading() {
-		s.Hearsay, s.Ends = kind == hearsay, 0
+		s.Unverified, s.Ends = kind == unverified, 0
 	}
 	if kind == ending {
 		s.Ends.Code(c)
 		c.Require(s.Ends > 0 && s.Finished(), "a box ends that is not finished")
 	}
-	if s.Hearsay {
-		s.Firsthand.Code(c)
-		c.Require(s.Firsthand.Number <= s.Attested().Number, "what is firsthand lies beyond the hearsay")
+	if s.Unverified {
+		s.Verified.Code(c)
+		c.Require(s.Verified.Number <= s.Attested().Number, "what is verified lies beyond what is not")
 	}
 }
 
 // Witnessed returns the last attested mark that a box has had from a root, or on evidence that was live.
 func (s *Summary) Witnessed() mail.Position {
-	if s.Hearsay {
-		return s.Firsthand
+	if s.Unverified {
+		return s.Verified
 	}
 	return s.Attested()
 }
@@ -59,25 +60,25 @@ func (s *Summary) Vouched() mail.Position {
 // confirm notes that live evidence has been seen for a position, which may be zero.
 func (l *Ledger) confirm(e *Entry, attested mail.Position) {
 	switch {
-	case !e.Hearsay:
+	case !e.Unverified:
 	case attested == e.Attested():
-		e.Hearsay, e.Firsthand = false, mail.Position{}
-	case attested.Number > e.Firsthand.Number && l.Bodies.holds(e, attested):
-		e.Firsthand = attested
+		e.Unverified, e.Verified = false, mail.Position{}
+	case attested.Number > e.Verified.Number && l.Bodies.holds(e, attested):
+		e.Verified = attested
 	}
 }
 
-// Doubted returns the inboxes that hold hearsay, in order.
-func (l *Ledger) Doubted() []Slot { return l.doubted(mail.Inbox) }
+// UnverifiedInboxes returns the inboxes that hold unverified mail, in order.
+func (l *Ledger) UnverifiedInboxes() []Slot { return l.unverifiedIn(mail.Inbox) }
 
-func (l *Ledger) doubted(box mail.Box) []Slot {
-	slots := slices.SortedFunc(maps.Keys(l.hearsay), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) })
-	return slices.DeleteFunc(slots, func(slot Slot) bool { return l.hearsay[slot] != box })
+func (l *Ledger) unverifiedIn(box mail.Box) []Slot {
+	slots := slices.SortedFunc(maps.Keys(l.unverified), func(a, b Slot) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(slots, func(slot Slot) bool { return l.unverified[slot] != box })
 }
 
-// ConfirmOutboxes is for a ledger that has adopted a root. Whatever hearsay is left in them is the root's word.
+// ConfirmOutboxes is for a ledger that has adopted a root. Whatever unverified mail is left in them is the root's word.
 func (l *Ledger) ConfirmOutboxes() {
-	for _, slot := range l.doubted(mail.Outbox) {
+	for _, slot := range l.unverifiedIn(mail.Outbox) {
 		if before, ok := l.entries.at(slot); ok {
 			e := l.Versions.edit(before)
 			l.confirm(e, e.Attested())
@@ -86,10 +87,10 @@ func (l *Ledger) ConfirmOutboxes() {
 	}
 }
 
-func (l *Ledger) noteHearsay(slot Slot, e *Entry) {
-	if e.Hearsay {
-		l.hearsay[slot] = e.Box
+func (l *Ledger) noteUnverified(slot Slot, e *Entry) {
+	if e.Unverified {
+		l.unverified[slot] = e.Box
 	} else {
-		delete(l.hearsay, slot)
+		delete(l.unverified, slot)
 	}
 }
