@@ -126,7 +126,7 @@ func (w *Witness) Vote(from quorum.PublicKey, m *peer.BusyVote) {
 
 // Busy takes the word from the member that has gathered it.
 func (w *Witness) Busy(from quorum.PublicKey, m *peer.Busy) {
-	if !w.member.Fellow(from) || !w.wants(m.Key, m.Period) {
+	if !w.member.IsPeer(from) || !w.wants(m.Key, m.Period) {
 		return
 	}
 	if err := m.Verify(w.member.Env.Net, w.member.Atlas.Own().Roster); err != nil {

@@ -29,7 +29,7 @@ func (a *answering) wants(question *mail.Attestation) bool {
 // AskClose takes a destination's question. If a relay has brought that, the others are told.
 func (c *Closing) AskClose(from quorum.PublicKey, m *peer.AskClose, relayed bool) {
 	a := &m.Attestation
-	if a.Box != mail.Inbox || !relayed && !c.Fellow(from) {
+	if a.Box != mail.Inbox || !relayed && !c.IsPeer(from) {
 		return
 	}
 	c.whenProved(a.Key, from, func(t *term) {

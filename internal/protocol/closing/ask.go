@@ -58,7 +58,7 @@ func (c *Closing) askSome(t *term) {
 
 // Closed takes a source's word that it has closed some streams. If a relay has brought that, the others are told.
 func (c *Closing) Closed(from quorum.PublicKey, m *peer.Closed, relayed bool) {
-	if len(m.Attestations) == 0 || !relayed && !c.Fellow(from) {
+	if len(m.Attestations) == 0 || !relayed && !c.IsPeer(from) {
 		return
 	}
 	c.whenProved(m.Attestations[0].Key, from, func(t *term) {

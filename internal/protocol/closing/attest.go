@@ -44,7 +44,7 @@ func (c *Closing) whenProved(key chain.Ref, from quorum.PublicKey, then func(*te
 		return
 	}
 	c.Env.Cause.Wasted += quota.Signature
-	if !c.Fellow(from) {
+	if !c.IsPeer(from) {
 		from = c.Prover(key, from)
 	}
 	c.Trust.Admit(key, from, func() {

@@ -79,8 +79,8 @@ func (d *Member) Paused() bool {
 	return !serving || (d.Env.Now.Sub(d.servedSince) < d.Env.Timeout() && d.Atlas.Age(own.Key) < time.Minute)
 }
 
-// Fellow reports whether a node is another member of the section.
-func (d *Member) Fellow(node quorum.PublicKey) bool {
+// IsPeer reports whether a node is another member of the section.
+func (d *Member) IsPeer(node quorum.PublicKey) bool {
 	return node != d.Env.Self.Key && d.Atlas.Own().Roster.Has(node)
 }
 

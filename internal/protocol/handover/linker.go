@@ -158,7 +158,7 @@ func (l *linker) exchangeHalf(from quorum.PublicKey, half *peer.Half) {
 	case !half.Wanted && !known:
 		l.env.Send(to, &peer.Half{Parent: half.Parent, Wanted: true})
 	case !half.Wanted && !t.Pledged():
-		l.env.Send(to, l.trust.Greeting(false)) // the merge is over
+		l.env.Send(to, l.trust.NewHello(false)) // the merge is over
 	case !half.Wanted:
 	case t.Link != nil && t.Link.Parent == half.Parent && t.Link.Kind.Merges():
 		l.env.Send(to, &peer.Linked{Link: *t.Link, Checkpoint: l.atlas.Checkpoint(t.Link.HalfRef(l.env.Net, t.Ref))})
@@ -172,7 +172,7 @@ func (l *linker) addLink(from quorum.PublicKey, linked *peer.Linked) {
 	t := l.term
 	if _, known := l.atlas.Successor(linked.Parent); known {
 		if linked.Kind.Merges() && t.Key != nil && !t.Pledged() {
-			l.trust.Greet(from) // the merge is over
+			l.trust.SendHello(from) // the merge is over
 		}
 		return
 	}

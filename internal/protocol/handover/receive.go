@@ -19,7 +19,7 @@ func (h *Handover) admit(from quorum.PublicKey, key chain.Ref, again func()) boo
 	case key == t.Ref && t.Census != nil:
 		return true
 	case key.Generation < t.Ref.Generation:
-		h.env.Mention([]chain.Node{{Contact: chain.Contact{Key: from}}}, p.Trust.Greeting(false))
+		h.env.Mention([]chain.Node{{Contact: chain.Contact{Key: from}}}, p.Trust.NewHello(false))
 	default:
 		p.Atlas.Await(again)
 		if key != t.Ref && key != p.Atlas.Own().Ref {
@@ -148,7 +148,7 @@ func (h *Handover) LinkVote(from quorum.PublicKey, vote *peer.LinkVote) {
 	h.linker.addShare(from, vote)
 	past := vote.Key.Generation < t.Ref.Generation
 	if vote.Again && past {
-		h.parts.Trust.Greet(from) // the sender is sealed until it hears of the new key
+		h.parts.Trust.SendHello(from) // the sender is sealed until it hears of the new key
 	}
 	if vote.Key != t.Ref && (!vote.Again || past) {
 		return

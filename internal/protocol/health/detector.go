@@ -121,7 +121,7 @@ func (d *Detector) probe(w *watched) {
 
 // heartbeat returns a Hello for a peer. Each repeats who is missing, in case the alarm reached only some members.
 func (d *Detector) heartbeat() *peer.Hello {
-	hello := d.trust.Greeting(false)
+	hello := d.trust.NewHello(false)
 	hello.Serving = d.term.Member && d.term.Synced()
 	for _, w := range d.queue {
 		if d.overdue(w.Key) && len(hello.Missing) < peer.MaxSilent {

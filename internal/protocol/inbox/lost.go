@@ -15,7 +15,7 @@ import (
 //  1. A member that has met the same gap for gapFor asks the source to sign that the missing message has had its receipt.
 //  2. With that word, a quorum signs that it lacks the message. See round.considerLoss.
 //  3. That claim answers the next parcel. The source takes it as it does the receipt for a rival: it empties the
-//     outbox, and passes the claim to the sender. See outbox.spares for when it does.
+//     outbox, and passes the claim to the sender. See outbox/lost.go for when it does.
 
 const (
 	// gapFor lets repair, or a member that is restarting with the mail, fill a gap first.

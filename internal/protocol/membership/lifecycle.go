@@ -97,7 +97,7 @@ func (m *Membership) succeed(last *term.Term) {
 		told := last.Roster.Has(node.Key) && last.Link.Kind != chain.Yield
 		return told || trust.Rank(last.Roster, m.env.Self.Key, node.Key) >= heralds
 	})
-	m.env.SendAll(term.Distinct(others), m.trust.Greeting(false))
+	m.env.SendAll(term.Distinct(others), m.trust.NewHello(false))
 }
 
 // startAdoption starts to fetch as much of the key's root as the node needs.
@@ -202,7 +202,7 @@ func (m *Membership) takeSeat() {
 	m.Handover.Activate()
 	m.env.Log.Debug("activated", "key", t.Ref, "took", m.env.Now.Sub(t.Began))
 	// Those who left wait to hear this before they go, so it must be true after a crash too.
-	hello := m.trust.Greeting(false)
+	hello := m.trust.NewHello(false)
 	hello.Serving = true
 	m.env.PromiseAll(m.departed(), hello)
 }

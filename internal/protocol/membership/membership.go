@@ -132,7 +132,7 @@ func (m *Membership) Changed() {
 		return
 	}
 	// Only a promise makes the disk sync. A node that signs nothing could lose all its live keys in a crash.
-	m.env.Promise(m.env.Self, m.trust.Greeting(false))
+	m.env.Promise(m.env.Self, m.trust.NewHello(false))
 	if own.Ref != m.term.Ref || (m.term.Census == nil && own.Census != nil) {
 		m.begin(*own)
 	}

@@ -232,7 +232,7 @@ func (f *Forwarder) takesOver(s *send) bool {
 func (f *Forwarder) Accepted(from quorum.PublicKey, m *peer.Accepted) {
 	a := &m.Attestation
 	d, ok := f.pending.bySlot[stream.SlotOf(mail.Outbox, a.Stream)]
-	if !ok || a.Box != mail.Outbox || !f.Fellow(from) {
+	if !ok || a.Box != mail.Outbox || !f.IsPeer(from) {
 		return
 	}
 	covers := func(s *send) bool { return s.state < accepted && s.last <= a.Position.Number }

@@ -202,10 +202,10 @@ func (o *Outbox) Forward(from quorum.PublicKey, m *peer.Forward) {
 		}
 	}
 	testsLeader := m.Purpose == peer.Trial
-	if testsLeader && (!o.Fellow(from) || o.Env.Loaded() || delivery.SizeOf(m.Messages) > delivery.WeightBytes || o.validator.consecutive(m.Messages) != nil || !o.Leaders.Tries(from)) {
+	if testsLeader && (!o.IsPeer(from) || o.Env.Loaded() || delivery.SizeOf(m.Messages) > delivery.WeightBytes || o.validator.consecutive(m.Messages) != nil || !o.Leaders.Tries(from)) {
 		return
 	}
-	if !o.Fellow(from) || waiting >= maxForwarded || o.validator.consecutive(m.Messages) != nil {
+	if !o.IsPeer(from) || waiting >= maxForwarded || o.validator.consecutive(m.Messages) != nil {
 		o.Env.Send(chain.Contact{Key: from}, &peer.Deferred{Stream: last.Stream, Number: last.Number(), Delay: peer.Returned})
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // queueing. So a crowd on fewer addresses than that costs it no turn at all.
 const headStart = 32
 
-// queue is the streams that wait at the entrance. Half of what is admitted goes to the IP address whose last turn
+// queue is the streams that wait for admission. Half of what is admitted goes to the IP address whose last turn
 // is longest ago, so a crowd of identities gains nothing. The rest goes likewise to the members that
 // have passed the calls on, since a hostile one can make up addresses. Among equals the oldest goes first.
 type queue struct {

@@ -113,7 +113,7 @@ func releaseFor(receipt *mail.Attestation, hint quorum.Hint) *peer.Release {
 // Delivered takes the receipt for messages that were forwarded to a leader.
 func (r *Receipts) Delivered(from quorum.PublicKey, m *peer.Delivered) {
 	d, ok := r.pending.bySlot[stream.SlotOf(mail.Outbox, m.Receipt.Stream)]
-	if !ok || !r.Fellow(from) {
+	if !ok || !r.IsPeer(from) {
 		return
 	}
 	r.Atlas.Learn(&m.Proof)
@@ -133,7 +133,7 @@ func (r *Receipts) Delivered(from quorum.PublicKey, m *peer.Delivered) {
 
 // Release takes a receipt from another member.
 func (r *Receipts) Release(from quorum.PublicKey, m *peer.Release) {
-	if m.Proof != nil && r.Fellow(from) {
+	if m.Proof != nil && r.IsPeer(from) {
 		r.Atlas.Learn(m.Proof)
 	}
 	if m.FromFarEnd() {
@@ -145,7 +145,7 @@ func (r *Receipts) Release(from quorum.PublicKey, m *peer.Release) {
 // though no client calls it.
 func (r *Receipts) released(from quorum.PublicKey, m *peer.Release) {
 	d, coordinator := r.pending.bySlot[m.Slot()], r.Book.Payer(m.Slot()).Member
-	if d == nil || !r.Fellow(from) {
+	if d == nil || !r.IsPeer(from) {
 		r.release(from, m, nil)
 		return
 	}

@@ -54,7 +54,7 @@ func (w *window) receipted(now time.Time, late, took time.Duration, weight int) 
 	}
 }
 
-// breaker keeps mail for dark or busy destinations waiting at the entrance, where it costs nothing.
+// breaker keeps mail for dark or busy destinations waiting for admission, where it costs nothing.
 type breaker struct {
 	bySection map[address.Prefix]int
 	// byPrefix counts for each section no more than its own limit, or a burst to one would block its neighbours.

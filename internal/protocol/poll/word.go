@@ -67,7 +67,7 @@ func (ps *Polls) AskMarks(from quorum.PublicKey, m *peer.AskMarks) {
 	if ps.Env.Cause.Waited > ps.Env.Timeout() {
 		return
 	}
-	if !ps.Fellow(from) || wire.Decode(m.Questions, questionsOf(&questions)) != nil || len(questions) == 0 {
+	if !ps.IsPeer(from) || wire.Decode(m.Questions, questionsOf(&questions)) != nil || len(questions) == 0 {
 		return
 	}
 	ps.pollers[from] = ps.Env.Now

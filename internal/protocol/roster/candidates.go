@@ -57,7 +57,7 @@ func (q *Candidates) Add(from quorum.PublicKey, join *peer.Join) (first bool) {
 		return false
 	}
 	if _, present := t.Find(from); present || !t.Prefix.Contains(join.Address) {
-		q.trust.Greet(from)
+		q.trust.SendHello(from)
 		return false
 	}
 	q.Prune()

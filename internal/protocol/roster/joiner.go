@@ -117,7 +117,7 @@ func (j *Joiner) attempt() {
 		return // without the census, it may well be listed
 	}
 	if doubtful := s.Placed && !s.Unused && !j.disk.Verified(); doubtful && !j.unlisted.holds(own.Trusted) {
-		j.env.SendAll(own.Members, j.trust.Greeting(true)) // a later key may list it
+		j.env.SendAll(own.Members, j.trust.NewHello(true)) // a later key may list it
 		return
 	}
 	if !s.Unused || !place.Contains(s.Address) || j.attempts >= maxAttempts {
@@ -130,7 +130,7 @@ func (j *Joiner) attempt() {
 	j.attempts, j.requested = j.attempts+1, j.env.Now
 	// It is a promise: after a crash the node must come back for this address, and not for another.
 	j.env.PromiseAll(own.Members, s.JoinRequest(held, quorum.Hash{}))
-	hello := j.trust.Greeting(false)
+	hello := j.trust.NewHello(false)
 	hello.Stamp = j.env.Now.UnixMicro()
 	j.env.PromiseAll(own.Members, hello) // in the same frame
 }

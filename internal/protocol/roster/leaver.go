@@ -196,7 +196,7 @@ func (l *Leaver) askSuccessors() {
 			continue
 		}
 		for _, head := range l.atlas.Heads(key.Prefix) {
-			l.env.SendAll(l.atlas.Section(head).Members, l.trust.Greeting(true))
+			l.env.SendAll(l.atlas.Section(head).Members, l.trust.NewHello(true))
 			l.trust.Poll(head.Prefix.First(), nil) // those members may have gone in their turn
 		}
 	}

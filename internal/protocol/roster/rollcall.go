@@ -150,7 +150,7 @@ func (c *RollCall) Answer(from quorum.PublicKey, call *peer.RollCall) {
 	if t.Key == nil || call.Key != t.Ref {
 		return
 	}
-	if t.Roster.Has(from) && c.trust.Greeting(false).Able {
+	if t.Roster.Has(from) && c.trust.NewHello(false).Able {
 		c.callers = c.callers.With(t.Roster.Seat(from))
 		c.env.Promise(chain.Contact{Key: from}, &peer.Present{Signature: c.env.Sign(call.Digest(c.env.Net))})
 	}

@@ -81,7 +81,7 @@ func (r *Roster) AddLeave(leave *peer.Leave) bool {
 	}
 	node, present := t.Find(leave.Node)
 	if !present {
-		r.trust.Greet(leave.Node)
+		r.trust.SendHello(leave.Node)
 		return false
 	}
 	if !r.env.Net.Signed(leave.Node, leave.Digest(r.env.Net, node.Address), leave.Signature) {

@@ -71,7 +71,7 @@ func (s *seatSearch) step() (move bool) {
 	s.asked = s.env.Now
 	s.trust.Poll(s.at, nil)
 	if s.visiting() {
-		s.env.SendAll(s.atlas.Own().Members, s.trust.Greeting(true))
+		s.env.SendAll(s.atlas.Own().Members, s.trust.NewHello(true))
 	}
 	return false
 }

@@ -28,7 +28,7 @@ func (r *Rounds) Propose(from quorum.PublicKey, m *peer.Propose) {
 		r.trust.Await(m.Key, from, func() { r.Propose(from, m) })
 		return
 	case m.Key.Generation < r.atlas.Own().Generation:
-		r.trust.Greet(from)
+		r.trust.SendHello(from)
 	}
 	if err != nil || !key.Roster.Has(from) || !r.atlas.Settled() {
 		return

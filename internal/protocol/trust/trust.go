@@ -149,7 +149,7 @@ func (t *Trust) Changed() {
 	t.History.fillGap()
 	if own, serving := t.atlas.Serving(); serving && t.announced != own.Ref.ID {
 		t.announced = own.Ref.ID
-		t.toNeighbours(t.Greeting(false))
+		t.toNeighbours(t.NewHello(false))
 	}
 }
 
@@ -169,8 +169,8 @@ func (t *Trust) follow() {
 	t.seen = seen
 }
 
-// Greeting returns the node's Hello.
-func (t *Trust) Greeting(answer bool) *peer.Hello {
+// NewHello returns the node's Hello.
+func (t *Trust) NewHello(answer bool) *peer.Hello {
 	own, serving := t.atlas.Serving()
 	moves, beside := t.moves.Digests(own.Prefix)
 	return &peer.Hello{
@@ -197,20 +197,20 @@ func (t *Trust) Tick() {
 	if place, ok := t.place(key); ok && t.atlas.Overdue(key.Key) {
 		t.fetcher.poll(place, nil) // those we know there may all be gone
 		if to, ok := t.env.Pick(section.Nodes()); ok {
-			t.env.Send(to, t.Greeting(true)) // or a former reserve may be the only way in, and know no way here
+			t.env.Send(to, t.NewHello(true)) // or a former reserve may be the only way in, and know no way here
 		}
 	} else if len(section.Members) > 0 && !key.Prefix.Overlaps(t.atlas.Own().Prefix) {
 		// The one that brings this node its section's news, since the two are connected already.
-		t.env.Send(section.Members[max(slices.IndexFunc(section.Members, tellsUs), 0)].Contact, t.Greeting(true))
+		t.env.Send(section.Members[max(slices.IndexFunc(section.Members, tellsUs), 0)].Contact, t.NewHello(true))
 	}
 }
 
-// Greet tells a node that is behind where this one stands.
-func (t *Trust) Greet(to quorum.PublicKey) { t.sendHello(to, t.Greeting(false)) }
+// SendHello tells a node that is behind where this one stands.
+func (t *Trust) SendHello(to quorum.PublicKey) { t.transmit(to, t.NewHello(false)) }
 
-// sendHello sends a Hello. A node that has left the section goes for good on the strength of it, so it must then be
+// transmit sends a Hello. A node that has left the section goes for good on the strength of it, so it must then be
 // true after a crash too.
-func (t *Trust) sendHello(to quorum.PublicKey, hello *peer.Hello) {
+func (t *Trust) transmit(to quorum.PublicKey, hello *peer.Hello) {
 	if _, ours := t.atlas.Own().Find(to); ours {
 		t.env.Send(chain.Contact{Key: to}, hello)
 	} else {
@@ -224,11 +224,11 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 	t.Revisions.offerRival(from, m)
 	own := t.atlas.Own()
 	if m.Answer || (m.Head.Prefix.Overlaps(own.Prefix) && m.Head.Generation < own.Generation) {
-		reply := t.Greeting(false)
+		reply := t.NewHello(false)
 		if m.Answer {
 			reply.Stamp = m.Stamp
 		}
-		t.sendHello(from, reply)
+		t.transmit(from, reply)
 	}
 	if t.follows(m.Head.Prefix) {
 		t.fetcher.askForCensus(from, m.Head)
@@ -251,7 +251,7 @@ func (t *Trust) Revive(id call.ID, request call.Revive) {
 	}
 	t.atlas.KeepCheckpoint(checked)
 	t.atlas.Accept(&chain.Proof{Checkpoint: &request.Checkpoint})
-	t.env.SendAll(t.atlas.Own().Nodes(), t.Greeting(false))
+	t.env.SendAll(t.atlas.Own().Nodes(), t.NewHello(false))
 	t.env.Reply(id, call.Done{}, true)
 }
 

@@ -177,7 +177,7 @@ func TestAStrangerIsNotSentHistory(t *testing.T) {
 func TestAHolderOfHistoryIsNeededUntilAQuorumHoldsIt(t *testing.T) {
 	ours, theirs := siblings(t)
 	holder := ours[seats-1]
-	hello := ours[0].trust.Greeting(false)
+	hello := ours[0].trust.NewHello(false)
 	for _, outsider := range theirs {
 		holder.trust.Hello(outsider.key(), hello)
 	}
