@@ -13,7 +13,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint lint-python devices interfaces simulated live unit race typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint lint-python devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -26,12 +26,20 @@ quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
 
 # A large machine runs all stages at once. A small one runs the first beside each of the others in turn.
 # Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
-STAGES := simulated live race typescript unit lint
+STAGES := simulated live race typescript unit lanes lint
 SMALL = $(shell [ "$$(nproc)" -lt 16 ] && echo yes)
 JOBS ?= $(if $(SMALL),2,$(words $(STAGES)))
+STAGE_FLAGS := --no-print-directory --keep-going --output-sync=target
+# These use no real clock, so they cannot fail by sharing the machine with each other.
+CLOCKLESS := simulated lanes lint
 
-test: ## Run the linters and all tests; JOBS=1 runs the stages in turn
-	@$(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(JOBS) $(STAGES)
+test: ## Run the linters and all tests; JOBS=1 gives each stage that uses a real clock the machine to itself
+ifeq ($(JOBS),1)
+	@$(MAKE) $(STAGE_FLAGS) --jobs=$(words $(CLOCKLESS)) $(CLOCKLESS); status=$$?; \
+	$(MAKE) $(STAGE_FLAGS) --jobs=1 $(filter-out $(CLOCKLESS),$(STAGES)) && exit $$status
+else
+	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) $(STAGES)
+endif
 
 # A cache shared with another checkout would report findings under that one's paths.
 lint: lint-python $(GOLANGCI) clients/typescript/node_modules
@@ -68,7 +76,9 @@ CONCURRENT := ./client ./quorum $(addprefix ./internal/,$(addprefix daemon/,admi
 
 race: ## Run the tests of concurrent code under the race detector, which needs a C compiler
 	go test -race -timeout 30m $(CONCURRENT)
-	go test -race -run Lanes ./internal/lab/sim
+
+lanes:
+	go test -race -timeout 30m -run Lanes ./internal/lab/sim
 
 typescript: build clients/typescript/node_modules
 	cd clients/typescript && npm test

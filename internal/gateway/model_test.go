@@ -4,11 +4,14 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternet/lanternet/client"
 )
@@ -165,14 +168,21 @@ func TestCopiesAgreeOnOneMessageForEachKey(t *testing.T) {
 	if testing.Short() {
 		count = 20
 	}
+	// Most cores stay free for the tests of other packages, which may use a real clock.
+	var group errgroup.Group
+	group.SetLimit(max(runtime.NumCPU()/8, 1))
 	for seed := range count {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), seed%2 == 1, 40) })
-		})
-		t.Run(fmt.Sprint("Storm", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), true, 8) })
+		group.Go(func() error {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), seed%2 == 1, 40) })
+			})
+			t.Run(fmt.Sprint("Storm", seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), true, 8) })
+			})
+			return nil
 		})
 	}
+	group.Wait()
 }
 
 // tryHistory has a kill, a backup and two restores in so many steps. A seed does not fix the order of goroutines.

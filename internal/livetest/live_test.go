@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,8 +84,6 @@ func TestLive(t *testing.T) {
 	withRoom := func(t *testing.T, rests bool) {
 		runIn(t, startWith(t, bin, "256MiB"), func(l *live) { killedGatewaysAndNodes(l, rests, anyKeys) })
 	}
-	t.Run("killed gateways and nodes", func(t *testing.T) { withRoom(t, true) })
-	t.Run("killed without a rest", func(t *testing.T) { withRoom(t, false) })
 	// These kill nodes. Each starts with a whole network, however the one before has ended.
 	inTurn := func(name string, test func(*live)) {
 		t.Run(name, func(t *testing.T) { run(t, func(l *live) { l.heal(); test(l) }) })
@@ -92,6 +91,16 @@ func TestLive(t *testing.T) {
 	inTurn("killed with small mailboxes", func(l *live) { killedGatewaysAndNodes(l, true, fewKeys) })
 	inTurn("killed forwarder", killedForwarder)
 	inTurn("devices come and go", devicesComeAndGo)
+	// The last two mostly wait for timeouts, so the tests with networks of their own use that time.
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() {
+		t.Run("killed gateways and nodes", func(t *testing.T) { withRoom(t, true) })
+		t.Run("killed without a rest", func(t *testing.T) { withRoom(t, false) })
+	})
+	if !slow.HasRoom() {
+		beside.Wait()
+	}
 	inTurn("two survivors", twoSurvivors)
 	inTurn("section down", sectionDown)
 }

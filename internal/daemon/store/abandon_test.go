@@ -8,10 +8,13 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternet/lanternet/internal/lab/slow"
 )
 
 // The values are large enough for tables to be written meanwhile.
 func TestAnAbandonedTurnLeavesNoTrace(t *testing.T) {
+	slow.BesideIfRoom(t)
 	fs, random, want := vfs.NewMem(), rand.New(rand.NewPCG(1, 1)), map[string][]byte{}
 	for range 3 {
 		s, err := Open("store", fs)

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
@@ -74,6 +75,7 @@ func commit(t *testing.T, r *rand.Rand, s *Store) {
 func randomKey(r *rand.Rand) []byte { return []byte{'a' + byte(r.IntN(3)), byte(r.IntN(60))} }
 
 func TestBehavesLikeTheMap(t *testing.T) {
+	slow.BesideIfRoom(t)
 	r, fs, model := rand.New(rand.NewPCG(1, 1)), vfs.NewMem(), kv.NewMemory()
 	s := open(t, "db", fs)
 	for step := range 3000 {
@@ -100,6 +102,7 @@ func TestBehavesLikeTheMap(t *testing.T) {
 // A power cut keeps any part of what was not synced. The store must then be as
 // after some turn, no earlier than the last sync, and must stay so through a second cut.
 func TestPowerCutLeavesAWholeTurn(t *testing.T) {
+	slow.BesideIfRoom(t)
 	r, fs, model := rand.New(rand.NewPCG(2, 2)), newCrashable(), kv.NewMemory()
 	s := open(t, "db", fs)
 	for cut := range 24 {
@@ -160,6 +163,7 @@ func TestWhatWasReadAtTheStartIsDurable(t *testing.T) {
 }
 
 func TestFullDiskIsFinal(t *testing.T) {
+	slow.BesideIfRoom(t)
 	failures := []int32{1, 2, 3, 10, 53, 54, 55, 56, 57, 58, 60, 64, 70, 200, 333}
 	for write := range int32(30) {
 		failures = append(failures, 255+write) // around the first spill
@@ -328,6 +332,7 @@ func TestRealDisk(t *testing.T) {
 }
 
 func TestCorruptionIsNeverServed(t *testing.T) {
+	slow.BesideIfRoom(t)
 	value := func(i int) []byte { return bytes.Repeat(fmt.Appendf(nil, "<%04d>", i), 200) }
 	for _, victim := range []int{3, 5998} { // one long since in a table, and one in the last record but one
 		fs := vfs.NewMem()

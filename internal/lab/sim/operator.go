@@ -25,7 +25,7 @@ func (op *operator) attend() {
 	for end := w.now + restLimit; !w.failed(); w.Run(5 * time.Second) {
 		if w.now > w.healed+w.Network.Params.Lifetime/2 && w.now == end-restLimit {
 			for _, l := range op.lapses() {
-				w.fail(Liveness, "%s, though nothing was wrong", l.what)
+				w.fail(Liveness, "%s, though nothing was wrong", l.what())
 			}
 		}
 		excused := op.excused()
@@ -33,9 +33,9 @@ func (op *operator) attend() {
 		case len(excused) == 0:
 			return
 		case w.now > end:
-			w.fail(Liveness, "%s, and checkpoints do not help", excused[0].what)
+			w.fail(Liveness, "%s, and checkpoints do not help", excused[0].what())
 		}
-		w.note("revival", "because", excused[0].what)
+		w.note("revival", "because", excused[0].what())
 		w.Revive()
 		op.recall()
 		w.deadlines.calm, w.healed = w.now, w.now
@@ -77,7 +77,7 @@ func (op *operator) blame(e *entry) {
 
 // lapse is trust that has run out, and that only an operator's checkpoint is sure to restore.
 type lapse struct {
-	what    string
+	what    func() string  // called only when needed, since an outage of weeks has its lapses found every second
 	section address.Prefix // whose key it is
 	expiry  time.Time
 }
@@ -87,7 +87,8 @@ func (op *operator) lapses() (found []lapse) {
 	w := op.w
 	note := func(key *chain.Key, format string, args ...any) {
 		if !key.Live(w.Network, w.Now()) {
-			found = append(found, lapse{fmt.Sprintf(format, args...), key.Prefix, key.Expiry(w.Network)})
+			what := func() string { return fmt.Sprintf(format, args...) }
+			found = append(found, lapse{what, key.Prefix, key.Expiry(w.Network)})
 		}
 	}
 	for _, head := range w.ledger.heads {

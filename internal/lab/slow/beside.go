@@ -5,11 +5,15 @@ import (
 	"testing"
 )
 
-// BesideIfRoom lets a test that loads a network of its own run beside the other tests, if the machine has the cores
-// for several such networks. On a small machine the test runs alone.
-func BesideIfRoom(t *testing.T) {
+// HasRoom reports whether the machine has the cores for several heavy tests at once.
+func HasRoom() bool {
 	const cores = 16 // as in the Makefile
-	if runtime.NumCPU() >= cores {
+	return runtime.NumCPU() >= cores
+}
+
+// BesideIfRoom lets a heavy test run beside the other tests. On a small machine the test runs alone.
+func BesideIfRoom(t *testing.T) {
+	if HasRoom() {
 		t.Parallel()
 	}
 }
