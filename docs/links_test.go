@@ -27,6 +27,9 @@ var (
 var unchecked = []string{"journal", "node_modules", "bin", "dist"}
 
 func TestLinksResolve(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it reads the whole repository")
+	}
 	for _, broken := range brokenLinks(t, os.DirFS("..")) {
 		t.Error(broken)
 	}

@@ -37,3 +37,26 @@ On two cores, beside `core` under `nice`, the main package of `live` passed in 1
 
 A whole run side by side, at f5a9cfc6, met a hypervisor that withheld 35 to 76% of the cores. It does so from all of a guest's processors alike, so `nice` protected nothing.
 `TestSmoke`, two tests of `livetest` and one of `record` ran out of time; the first had 24 of 32 cores stolen, and syncs of up to 4 s. CI has time to spare, so it passes `JOBS=1`. No test's limit was changed.
+
+## The long poles
+
+In turn, the stages took 16 to 19 minutes on 32 cores: `simulated` 250 to 370 s, `live` 260 to 390, `race` about 230, `typescript` 115 and `unit` 70. Only the first fills the cores. The others leave most of them idle.
+Each figure below is one run, on a few cores of a shared machine.
+
+| Change | Gain by itself |
+|---|---|
+| The simulator's tests get a heap ballast of 192 MiB for each core, and its audit formats and decodes only what it needs. | Measured together: twelve scenarios took 60 s of CPU, from 83. The outage of three weeks, which one thread runs, took 44 s of CPU, from 115 with `GOGC=400`. |
+| The gateway's 600 histories run on an eighth of the cores. | Under the race detector they took 106 s in turn, so about 27 on 32 cores (calculated). |
+| The store's five heavy tests that use no clock run side by side. | Under the race detector they took 199 s in turn. The longest takes 110, in Pebble's own checks of invariants. |
+| The two parts of `TestLive` that have their own networks run beside the two that wait for timeouts. | 95 s for the four, from 132. |
+| `lint` and the simulator's race test run beside `simulated`, also with `JOBS=1`. | Not measured. None of the three uses a real clock. |
+| 54 more tests are listed as slow. | `make quick` takes 106 s of CPU, from 205. |
+
+By these figures CI takes about 13 minutes, and not the ten that were wanted. These would gain more, and were not done:
+
+| Option | Why not |
+|---|---|
+| Run the stages that use a real clock beside each other. | It would save about five minutes, but their bursts of compiling and starting nodes would meet. |
+| Run `TestFiles` (38 s) beside the other live tests. | It must stop a sender in the middle of a file, which a starved test can miss. |
+| Give `section down` (54 s) a fresh network. | It would no longer meet nodes that had been restarted many times. |
+| A higher `GOGC` in place of the ballast. | Memory would grow in proportion to what 32 worlds hold. |

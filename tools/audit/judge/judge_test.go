@@ -35,6 +35,9 @@ func must[T any](value T, err error) T {
 }
 
 func TestEachRuleCatchesItsViolations(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it judges a record for each violation")
+	}
 	checked, caught := map[Rule]bool{}, map[Rule]bool{}
 	for file, cases := range map[string]map[string]planted{"lab": inTheLab, "outsider": atTheOutsider} {
 		events := must(Load("testdata/" + file + ".jsonl.gz"))
