@@ -1,15 +1,13 @@
 # XF1. A store that lacks a file is not called corrupt
 
-State: open.
+State: fixed.
 
 **Found by.** Reading the record of `Storms` at 3acdde80.
 
 **How it showed.** Three nodes had lost `turns-1` or Pebble's format marker. Each refused its store, but exited with 1 and no hint, where flipped bits give 5 and the cure.
 
-**Cause.** `store.Damaged` knows neither error.
+**Cause.** `store.Damaged` knew neither error.
 
-**Fix.** None has been tried.
+**Fix.** `store.Open` calls a store corrupt if it lacks a log, a table, the manifest or the format marker, or if a table is cut short. Only errors of opening count, so a missing network file does not lead to the advice to delete `store/`.
 
-**Test.** `make record ONLY=Storms` meets it, and allows it.
-
-**Known issue.** A node whose store has lost a file exits with 1 and no hint, so its service restarts it in vain. Deleting `store/` cures it, as for a corrupt one.
+**Test.** `TestAStoreWithAFileLostOrCutIsWholeOrDamaged` removes, and empties, each file in turn.

@@ -88,7 +88,7 @@ func Open(dir string, fs vfs.FS) (*Store, error) {
 		err = ErrLocked
 	}
 	if err != nil {
-		return nil, fmt.Errorf("opening %s: %w", dir, err)
+		return nil, fmt.Errorf("opening %s: %w", dir, markIncomplete(err))
 	}
 	return s, nil
 }

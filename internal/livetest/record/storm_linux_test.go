@@ -224,7 +224,7 @@ func (s *storm) tend(now time.Time) {
 			log := string(must(os.ReadFile(filepath.Join(s.dir, fmt.Sprintf("node-%03d.log", p.ID)))))
 			last, wanted := log[max(0, len(log)-400):], 1
 			if strings.Contains(last, "delete store/") {
-				wanted = 5 // it has found the store corrupt, and does not merely miss a file
+				wanted = 5 // it has found the store corrupt
 			}
 			if p.cmd.ProcessState.ExitCode() != wanted || !p.damaged.Load() {
 				s.wrong("script", "node %d ended with %v: %s", p.ID, p.cmd.ProcessState, last)
