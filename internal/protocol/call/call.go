@@ -165,7 +165,8 @@ type Waiting struct {
 	Busy *mail.Busy
 }
 
-// Accepted carries an attestation of the outbox's. The first need not be Kept, and then promises nothing. One that is follows if the receipt is late.
+// Accepted carries the outbox's attestation. Users are told "accepted" only if that is Kept; any other means only
+// "certified", and promises nothing. A Kept attestation follows if the receipt is late.
 type Accepted struct {
 	Attestation mail.Attestation
 }

@@ -124,7 +124,7 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	return m
 }
 
-// Changed tells the part that the atlas has. A new key for the node's section begins a new term.
+// Changed acts on a change in the atlas. A new key for the node's section begins a new term.
 func (m *Membership) Changed() {
 	own := m.atlas.Own()
 	if !m.standing.Placed {
