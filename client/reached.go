@@ -48,7 +48,7 @@ func (c *Client) receiptAt(ctx context.Context, member chain.Contact, request ca
 		return Delivery{}, err
 	}
 	d := &Dossier{Network: c.network.ID, Receipt: &mail.Receipt{Message: a.Position, Attestation: a}, Key: &history.Key}
-	if err := c.gather(ctx, node, d); err != nil {
+	if err := c.gathererAt(node).gather(ctx, d); err != nil {
 		return Delivery{}, err
 	}
 	finding, err := d.Verify(c.revised(nil))

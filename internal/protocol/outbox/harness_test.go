@@ -5,22 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/protocol/allowance"
 	"github.com/lanternet/lanternet/internal/protocol/atlas/atlastest"
 	"github.com/lanternet/lanternet/internal/protocol/call"
-	"github.com/lanternet/lanternet/internal/protocol/delivery"
-	"github.com/lanternet/lanternet/internal/protocol/directory"
-	"github.com/lanternet/lanternet/internal/protocol/leader"
+	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
 	"github.com/lanternet/lanternet/internal/protocol/outbox"
-	"github.com/lanternet/lanternet/internal/protocol/passes"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
-	"github.com/lanternet/lanternet/internal/protocol/relay"
-	"github.com/lanternet/lanternet/internal/protocol/repair"
-	"github.com/lanternet/lanternet/internal/protocol/round"
-	"github.com/lanternet/lanternet/internal/protocol/space"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
-	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -35,51 +25,35 @@ type member struct {
 	leads  bool
 }
 
-func newMember(n atlastest.Node) member {
-	e, a := n.Env, n.Atlas
-	limits := space.Limits{Disk: 1 << 30, Mailbox: 1 << 20}
-	p := delivery.Parts{Env: e, Atlas: a, Leaders: leader.New(e, a), Ledger: stream.Open(e.Net, e.Store)}
-	p.Book, p.Space = allowance.New(e.Self.Key, limits.Waiting()), space.Open(p.Ledger, limits)
-	p.Relay, p.Passes = relay.New(e, a, p.Leaders), passes.Open(e)
-	p.Trust = trust.New(e, a, p.Relay, directory.Open(e, a, nil), nil)
-	p.Repair = repair.New(e, a, p.Trust, p.Ledger, p.Book, p.Space)
-	p.Rounds = round.New(e, a, p.Trust, p.Repair, p.Ledger, p.Book, p.Space)
-	o := outbox.New(&delivery.Member{Parts: p})
-	p.Ledger.Changed = o.Touched
-	p.Leaders.Changed()
-	p.Rounds.Changed()
-	return member{n, o, p.Leaders.Leads()}
+func newMember(n *deliverytest.Node) member {
+	o := outbox.New(n.Member)
+	n.Touched = o.Touched
+	n.Leaders.Changed()
+	n.Rounds.Changed()
+	return member{atlastest.Node{Env: n.Env, Atlas: n.Atlas}, o, n.Leaders.Leads()}
 }
 
 // scene is a stream from one section of two to the other.
 type scene struct {
 	leader, follower member
-	destination      []atlastest.Node
+	destination      deliverytest.Section
 	sender           *quorum.Secret
 	stream           mail.Stream
 }
 
 func newScene(t *testing.T) *scene {
-	nodes := atlastest.Nodes(t, 1, seats)
-	s := &scene{destination: nodes[seats:]}
-	for _, n := range nodes[:seats] {
+	source, destination := deliverytest.Sections(t, seats)
+	s := &scene{destination: destination}
+	for _, n := range source {
 		if m := newMember(n); m.leads {
 			s.leader = m
 		} else {
 			s.follower = m
 		}
 	}
-	s.sender = secretUnder(s.leader.Atlas.Own().Prefix)
+	s.sender = source.Identity("sender")
 	s.stream = mail.Stream{Sender: s.sender.Public(), Recipient: s.destination[0].Atlas.Home()}
 	return s
-}
-
-func secretUnder(p address.Prefix) *quorum.Secret {
-	for i := byte(0); ; i++ {
-		if secret := quorum.NewSecret([32]byte{i}); p.Contains(mail.AddressOf(secret.Public())) {
-			return secret
-		}
-	}
 }
 
 // write returns the stream's first messages, and the position of the last.
@@ -94,13 +68,7 @@ func (s *scene) write(texts ...string) (run []mail.Message, head mail.Position) 
 
 // receipt returns one that so many members of the destination have signed, as a member would pass it on.
 func (s *scene) receipt(at mail.Position, signers int) *peer.Release {
-	network, section := s.leader.Net, s.destination[0].Atlas.Own()
-	a := &mail.Attestation{Claim: mail.Claim{Box: mail.Inbox, Stream: s.stream, Position: at}, Key: section.Ref}
-	tally := network.NewTally(section.Roster, a.Digest(network))
-	for _, n := range s.destination[:signers] {
-		tally.Add(n.Self.Key, n.Sign(a.Digest(network)))
-	}
-	a.Certificate, _ = tally.Certificate(signers)
+	a := s.destination[:signers].Attest(mail.Claim{Box: mail.Inbox, Stream: s.stream, Position: at})
 	return &peer.Release{Update: stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: a}}}
 }
 

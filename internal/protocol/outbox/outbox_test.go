@@ -17,7 +17,7 @@ func TestABadCallIsRefusedAndNothingOfItIsKept(t *testing.T) {
 	run, _ := s.write("a", "b", "c")
 	forged := run[0]
 	forged.Signature[0]++
-	foreigner := secretUnder(s.destination[0].Atlas.Own().Prefix)
+	foreigner := s.destination.Identity("foreigner")
 	foreign, _ := mail.NewMessage(s.leader.Net, foreigner, mail.Stream{Sender: foreigner.Public()}, mail.Position{}, nil)
 	id := call.ID(0)
 	for name, c := range map[string]struct {
@@ -73,7 +73,7 @@ func TestAFollowerServesACallThatItsLeaderIgnores(t *testing.T) {
 func TestOnlyAMemberMayForward(t *testing.T) {
 	s := newScene(t)
 	run, _ := s.write("a")
-	s.leader.outbox.Forward(s.destination[0].Self.Key, &peer.Forward{Messages: run})
+	s.leader.outbox.Forward(s.destination[0].Key, &peer.Forward{Messages: run})
 	s.leader.run(t, 0)
 	if s.leader.held() != 0 {
 		t.Error("took a call from a node of another section")

@@ -94,10 +94,8 @@ func (r *Rescue) AnchorVote(from quorum.PublicKey, vote *peer.AnchorVote) {
 	if p == nil || vote.For != p.For.ID || p.Next.Parent != r.atlas.Own().Ref.ID {
 		return
 	}
-	for _, anchor := range p.anchors.Anchors {
-		if anchor.Key == from {
-			p.tally.Add(anchor.Signer, vote.Signature)
-		}
+	if anchor, listed := p.anchors.AnchorAt(from); listed {
+		p.tally.Add(anchor.Signer, vote.Signature)
 	}
 	certificate, whole := p.tally.Certificate(p.anchors.Threshold)
 	if !whole {

@@ -10,7 +10,6 @@ package stamp
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -89,7 +88,7 @@ func (s *Service) Receive(from quorum.PublicKey, message peer.Message) {
 }
 
 func (s *Service) receiveAsAnchor(from quorum.PublicKey, message peer.Message) {
-	anchor, present := anchorAt(s.env.Net.Latest(), from)
+	anchor, present := s.env.Net.Latest().AnchorAt(from)
 	switch m := message.(type) {
 	case *peer.LogPage:
 		s.archive.takePage(from, m)
@@ -197,17 +196,8 @@ func (s *Service) sync() {
 
 // inOffice reports whether the node is an anchor of the latest revision.
 func inOffice(e *env.Env) bool {
-	anchor, listed := anchorAt(e.Net.Latest(), e.Self.Key)
+	anchor, listed := e.Net.Latest().AnchorAt(e.Self.Key)
 	return listed && e.Anchor != nil && anchor.Signer == e.Anchor.Public()
-}
-
-// anchorAt returns the anchor that has a node key.
-func anchorAt(terms *chain.Terms, node quorum.PublicKey) (chain.Anchor, bool) {
-	i := slices.IndexFunc(terms.Anchors, func(a chain.Anchor) bool { return a.Key == node })
-	if i < 0 {
-		return chain.Anchor{}, false
-	}
-	return terms.Anchors[i], true
 }
 
 func sendToAnchors(e *env.Env, m peer.Message) {

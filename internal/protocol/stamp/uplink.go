@@ -94,7 +94,7 @@ func (u *uplink) stamped(from quorum.PublicKey, m *peer.Stamped) {
 		u.askNext(r)
 		return
 	}
-	if _, isAnchor := anchorAt(u.env.Net.Latest(), from); isAnchor {
+	if _, isAnchor := u.env.Net.Latest().AnchorAt(from); isAnchor {
 		u.answered = from
 	}
 	u.finish(r, &m.Stamp)

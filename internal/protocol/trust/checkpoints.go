@@ -62,10 +62,8 @@ func (cs *Checkpoints) AnchorVote(from quorum.PublicKey, m *peer.AnchorVote) {
 	if !ok {
 		return
 	}
-	for _, anchor := range c.under.Anchors {
-		if anchor.Key == from {
-			c.tally.Add(anchor.Signer, m.Signature)
-		}
+	if anchor, listed := c.under.AnchorAt(from); listed {
+		c.tally.Add(anchor.Signer, m.Signature)
 	}
 	certificate, ok := c.tally.Certificate(c.under.Threshold)
 	if !ok {
