@@ -34,7 +34,7 @@ func quarantineMutants() []mutant {
 	}, {
 		"quarantine: a head that has no certificate", quarantine,
 		" || rest.Head.Number > 0 && !q.fresh(rest, q.env.Now)", "",
-		machines("TestAHandoverInTheMidstOfADenial"), "sealed under the same key|in the end",
+		inPackage("protocol/repair", "TestDisownedMailGoesOnly"), "without a certificate the head is 1",
 	}, {
 		"quarantine: hearsay in the place of witnessed mail", "internal/protocol/repair/orphans.go",
 		"other.Witnessed().Number)", "other.Head.Number)",

@@ -183,3 +183,26 @@ func TestAMemberThatIsBackIsAnsweredOnlyOnceTheTokenInUseIsRetired(t *testing.T)
 		t.Errorf("after the grace: answered %v, honours it %v", survey.Complete(), voter.repair.Fence.Honours(token))
 	}
 }
+
+// Nobody could copy a report whose head has no certificate, so the key could never be closed.
+func TestDisownedMailGoesOnlyOnceTheMailBeforeItIsCertifiedAgain(t *testing.T) {
+	m, sender := section(t)[0], quorum.NewSecret([32]byte{1})
+	name := mail.Stream{Sender: sender.Public()}
+	first, genuine := mail.NewMessage(m.Net, sender, name, mail.Position{}, nil)
+	second, forged := mail.NewMessage(m.Net, sender, name, genuine, nil)
+	record := &stream.Record{Summary: stream.Summary{Box: mail.Inbox, Stream: name, Head: forged, Unverified: true}}
+	m.ledger.Stage(record, forged, []mail.Message{second, first})
+	m.ledger.Set(record.Slot(), record)
+	var asked mail.Position
+	m.repair.Question = func(_ mail.Stream, at mail.Position) { asked = at }
+
+	m.repair.Quarantine.Disowned(name, forged, genuine.Number)
+	if head := m.ledger.Get(mail.Inbox, name).Head; head != forged || asked != genuine {
+		t.Fatalf("without a certificate the head is %d, and it has asked about %d", head.Number, asked.Number)
+	}
+	claim := mail.Claim{Box: mail.Outbox, Stream: name, Position: genuine}
+	m.repair.Orphans.Reclaimed(&mail.Attestation{Claim: claim, Key: m.Atlas.Own().Ref})
+	if box := m.ledger.Get(mail.Inbox, name); box.Head != genuine || box.Unverified {
+		t.Errorf("with a certificate the head is %d, and unverified: %v", box.Head.Number, box.Unverified)
+	}
+}
