@@ -41,6 +41,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Handovers on full machines](handovers-under-load.md)
 - [Handovers that cost what has changed](cost-of-churn.md)
 - [Splitting membership, and why three detectors and three collectors remain](owners-of-membership.md)
+- [Splitting five large types, and why the protocol is larger all the same](large-types.md)
 - [Merging](merging.md)
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)
