@@ -36,6 +36,8 @@
 // Identities are dealt in the order of their addresses. Those of one host and site that no split can part share
 // their trusted keys. Each signs and verifies for itself, but they fetch less proof than separate clients would.
 //
+// A client may take a key without its chain. Some host must then trace that key: see check.Chains.
+//
 // To cause faults from outside, announce them with --outage 60s-90s, and keep the applications on the first
 // --load-hosts hosts. Any other host may lose power, and be started again with the same command. A node that is
 // killed from outside is started again by its host.

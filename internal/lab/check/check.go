@@ -34,6 +34,8 @@ type Record struct {
 	Outages   []Outage // in the order in which they began
 	Sent      []Sent   // in the order of sending, within each stream
 	Mailboxes []Mailbox
+	// ClientKeys are the keys under which clients took receipts. They prove nothing: see Chains.
+	ClientKeys []chain.Key `json:"-"`
 	// Signed, if set, takes the place of Ed25519.
 	Signed Signed `json:"-"`
 
@@ -178,7 +180,8 @@ func (v *Violations) add(kind Kind, count int, examples ...string) {
 
 // Check returns every way in which the record of a whole run breaks the promises.
 func (r *Record) Check() Violations {
-	v, gaps := r.CheckShare()
+	v, gaps, chains := r.CheckShare()
+	v.Merge(chains.Judge())
 	sent := map[int]*Sent{}
 	for i := range r.Sent {
 		sent[r.Sent[i].Serial] = &r.Sent[i]
@@ -192,15 +195,16 @@ func (r *Record) Check() Violations {
 	return v
 }
 
-// CheckShare is Check for one host of several. It leaves the gaps to be judged with those of the others.
-func (r *Record) CheckShare() (v Violations, gaps Gaps) {
+// CheckShare is Check for one host of several. It leaves the gaps and the chains to be judged with those of the others.
+func (r *Record) CheckShare() (v Violations, gaps Gaps, chains Chains) {
 	keys := r.ledger(&v)
 	for _, head := range r.Heads {
 		if keys[head.ID] == nil {
 			v.Add(Forged, "a node trusts key %v, to which no accepted chain leads", head)
 		}
 	}
-	r.checkReceipts(keys, &v)
+	chains = r.checkReceipts(keys, &v)
+	chains.Traced = r.traced(keys)
 	for _, s := range r.Sent {
 		if s.Receipt == nil && s.Accepted.IsZero() {
 			gaps.Unaccepted = append(gaps.Unaccepted, s.Serial)
@@ -213,7 +217,7 @@ func (r *Record) CheckShare() (v Violations, gaps Gaps) {
 	for i := range r.Mailboxes {
 		r.Mailboxes[i].check(&v, &gaps)
 	}
-	return v, gaps
+	return v, gaps, chains
 }
 
 func (s Sent) String() string {

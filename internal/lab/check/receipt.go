@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"runtime"
 	"sync"
 
@@ -11,9 +12,13 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+var errNoChain = errors.New("no accepted chain leads to its key")
+
 // checkReceipts rebuilds each stream's hash chain from the payloads that were
-// sent, and verifies every receipt against it.
-func (r *Record) checkReceipts(keys ledger, v *Violations) {
+// sent, and verifies every receipt against it. It returns those that lack only a chain.
+func (r *Record) checkReceipts(traced ledger, v *Violations) (chains Chains) {
+	keys := r.byID(r.ClientKeys)
+	maps.Copy(keys, traced)
 	heads, positions := map[mail.Stream]mail.Position{}, make([]mail.Position, len(r.Sent))
 	for i, s := range r.Sent {
 		if !s.Unsent {
@@ -36,8 +41,11 @@ func (r *Record) checkReceipts(keys ledger, v *Violations) {
 	for i, problem := range problems {
 		if problem != nil {
 			v.Add(Forged, "the client took a receipt for %v, but %v", r.Sent[i], problem)
+		} else if s := &r.Sent[i]; s.Receipt != nil && traced[s.Receipt.Attestation.Key.ID] == nil {
+			chains.addUntraced(s)
 		}
 	}
+	return chains
 }
 
 // content returns the hash by which a message's position covers its payload.
@@ -64,7 +72,7 @@ func (r *Record) checkReceipt(keys ledger, s *Sent, position mail.Position) erro
 	case a.Box != mail.Inbox:
 		return errors.New("it is not an inbox's")
 	case k == nil:
-		return errors.New("no accepted chain leads to its key")
+		return errNoChain
 	case !starts(s.Stream.Recipient, k.prefix):
 		return errors.New("its section does not hold the recipient")
 	case !s.Delivered.Before(k.birth.Add(r.Params.Lifetime)) || k.birth.After(s.Delivered.Add(r.Params.Skew)):

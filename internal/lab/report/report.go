@@ -104,6 +104,7 @@ func Merge(summaries []*Summary) *Report {
 		}
 	}
 	all.Violations.Merge(all.Gaps.Judge(finished == all.Hosts))
+	all.checkChains()
 	all.checkForks()
 	all.checkAttacks()
 	r := all.report()
@@ -120,6 +121,7 @@ func (r *Report) breaks(kinds ...check.Kind) bool {
 func (s *Summary) merge(other *Summary) {
 	s.Violations.Merge(other.Violations)
 	s.Gaps.Merge(other.Gaps)
+	s.Chains.Merge(other.Chains)
 	s.NotMade = cmp.Or(s.NotMade, other.NotMade)
 	if other.FirstOverdue != nil {
 		s.Overdue(*other.FirstOverdue)
@@ -167,6 +169,13 @@ func earliest(into, from map[string]int) {
 		if first, ok := into[key]; !ok || window < first {
 			into[key] = window
 		}
+	}
+}
+
+func (s *Summary) checkChains() {
+	s.Violations.Merge(s.Chains.Judge())
+	if count := s.Chains.Receipts(); count > 0 {
+		s.Note(fmt.Sprintf("the chains behind %d receipts were looked for on other hosts than their senders'", count))
 	}
 }
 

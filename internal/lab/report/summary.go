@@ -37,8 +37,9 @@ type Summary struct {
 	// FirstOverdue is when the first message was scheduled that took longer than the deadline.
 	FirstOverdue *time.Duration `json:",omitempty"`
 	Violations   check.Violations
-	// Gaps are there if the host is one of several, and so cannot judge them.
-	Gaps    check.Gaps `json:",omitzero"`
+	// Gaps and Chains are there if the host is one of several, and so cannot judge them.
+	Gaps    check.Gaps   `json:",omitzero"`
+	Chains  check.Chains `json:",omitzero"`
 	Notes   []string
 	Windows []Window
 	// Startup is what was used before time 0.

@@ -41,6 +41,26 @@ func (t *Trial) Gather(verifier *chain.Verifier) {
 	}
 }
 
+// GatherClientKeys takes from a guide's verifier the keys under which its senders took their receipts.
+func (t *Trial) GatherClientKeys(l *Load, guide *Party, verifier *chain.Verifier) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	taken := map[quorum.Hash]bool{}
+	for _, s := range l.Streams {
+		if s.Sender.Guide != guide {
+			continue
+		}
+		for _, m := range s.Messages {
+			if m.Receipt == nil || taken[m.Receipt.Attestation.Key.ID] {
+				continue
+			}
+			if key, ok := verifier.Lookup(m.Receipt.Attestation.Key.ID); ok {
+				taken[key.Ref.ID], t.record.ClientKeys = true, append(t.record.ClientKeys, *key.Key)
+			}
+		}
+	}
+}
+
 // trace notes the steps to a key, and reports whether this verifier held them
 // all. A key fixes its ancestry, so one whole trace of it is enough.
 func (t *Trial) trace(v *chain.Verifier, key chain.Trusted) bool {

@@ -263,14 +263,15 @@ func (t *Trial) VerifyWith(signed check.Signed) { t.record.Signed = signed }
 func (t *Trial) Judge() *check.Record {
 	var violations check.Violations
 	var gaps check.Gaps
+	var chains check.Chains
 	if t.record.Hosts == 1 {
 		violations = t.record.Check()
 	} else {
-		violations, gaps = t.record.CheckShare()
+		violations, gaps, chains = t.record.CheckShare()
 	}
 	t.Update(func(s *report.Summary) {
 		s.Violations.Merge(violations)
-		s.Gaps = gaps
+		s.Gaps, s.Chains = gaps, chains
 		for _, shortfall := range t.Director.Shortfalls {
 			s.Note(shortfall)
 		}

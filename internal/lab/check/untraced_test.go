@@ -1,0 +1,78 @@
+package check_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/report"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// forgeries checks each host's share, passes it through a written summary, and counts what the merged report calls forged.
+func forgeries(t *testing.T, hosts ...*check.Record) int {
+	t.Helper()
+	var summaries []*report.Summary
+	for i, record := range hosts {
+		s := report.NewSummary("run", i, len(hosts))
+		s.Violations, s.Gaps, s.Chains = record.CheckShare()
+		read, err := report.ReadSummary(bytes.NewReader(s.File()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		summaries = append(summaries, read)
+	}
+	return report.Merge(summaries).ViolationCounts[check.Forged]
+}
+
+// The sender's host has three receipts and no links. The other host has only the links, the newest first.
+func TestSomeHostMustTraceTheKeyOfEveryReceipt(t *testing.T) {
+	for name, c := range map[string]struct {
+		want  int
+		plant func(sender *run, other *check.Record)
+	}{
+		"nothing":                     {0, func(*run, *check.Record) {}},
+		"no host has the last link":   {3, func(_ *run, o *check.Record) { o.Steps = o.Steps[1:] }},
+		"no host has an earlier link": {3, func(_ *run, o *check.Record) { o.Steps = o.Steps[:len(o.Steps)-1] }},
+		"the last link is forged":     {4, func(_ *run, o *check.Record) { o.Steps[0].Link.Certificate.Signatures[0][0]++ }},
+		"the client held no such key": {3, func(s *run, _ *check.Record) { s.ClientKeys = nil }},
+		"only clients hold the key":   {3, func(s *run, o *check.Record) { o.Steps, o.ClientKeys = nil, s.ClientKeys }},
+		"a wrong signature": {1, func(s *run, _ *check.Record) {
+			s.Sent[0].Receipt.Attestation.Certificate.Signatures[4][0]++
+		}},
+		"one signer too few": {1, func(s *run, _ *check.Record) { s.Sent[0].Receipt = s.receipt(0, mail.Inbox, s.key, 4) }},
+		"a made-up key": {1, func(s *run, _ *check.Record) {
+			fake := *s.key.Key
+			fake.Roster = s.other.Roster
+			s.ClientKeys = append(s.ClientKeys, fake)
+			s.Sent[0].Receipt = s.receipt(0, mail.Inbox, chain.Trusted{Key: &fake, Ref: fake.Ref(s.b.Network)}, 5)
+		}},
+		"a made-up key under the real one's ID": {1, func(s *run, _ *check.Record) {
+			fake := *s.key.Key
+			fake.Roster = s.other.Roster
+			s.ClientKeys = append(s.ClientKeys, fake)
+			s.Sent[0].Receipt = s.receipt(0, mail.Inbox, chain.Trusted{Key: &fake, Ref: s.key.Ref}, 5)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender := cleanRun()
+			other := &check.Record{Network: sender.Network, Params: sender.Params, Roots: sender.Roots}
+			other.Steps = slices.Clone(sender.Steps)
+			sender.Steps, sender.Heads, sender.ClientKeys = nil, nil, []chain.Key{*sender.key.Key}
+			c.plant(sender, other)
+			if got := forgeries(t, &sender.Record, other); got != c.want {
+				t.Errorf("%d forgeries, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAClientsKeyProvesNothingOnALoneHost(t *testing.T) {
+	r := cleanRun()
+	r.Steps, r.Heads, r.ClientKeys = nil, nil, []chain.Key{*r.key.Key}
+	if got := r.Check().Counts[check.Forged]; got != len(r.Sent) {
+		t.Errorf("%d forgeries, want %d", got, len(r.Sent))
+	}
+}
