@@ -120,3 +120,16 @@ Every host draws every victim. Working out all sections anew for each draw was r
 On the lopsided tree of depth 13, section `01` is a neighbour of 79 sections, with 1,738 members, and `101` of 68. Relays look for a near member of each neighbour in seat order, so that those of one region
 choose the same one and share its rounds. So the first seats of `01` should hear from most of them. That run was not repeated, but one of depth 5 shows the pattern:
 the first eight seats of `01` had 157 to 184 connections and its last five 32 to 34, and the first seats of most other sections about 90. It was left so. In a balanced tree a section has as many neighbours as its prefix has bits.
+
+## Receipts whose chains are on other hosts
+
+On 500 machines the checker called 62 of 1,941,961 receipts forged: no accepted chain led to their keys. All were on 19 of the 20 machines whose nodes had been killed, and none on the other 480. All but one were for the region where merges had cascaded.
+
+A client that is over eight links behind takes a key from its own section's table, on that section's certificate. The checker then needed the links from the host's nodes, and those had died before the links were made.
+
+`workloads/lost-hosts.json` shows it on ten hosts of one machine: 21 of 147 receipts were called forged, all on the two lost hosts. Four earlier tries showed nothing. In two no client was far enough behind, and in two we think that newcomers on the lost hosts had the chains.
+
+A host now checks such a receipt in full against the key that its client held, and the merged report demands that some host's checker has followed certified links from the roots to that key. The same workload then passed, with 25 such receipts traced elsewhere.
+Hosts name traced keys by 64 bits, which adds about 8 bytes a link to a summary.
+
+**That does not clear the 62.** Their messages were read once and in order, and no key had rival successors. But the summaries do not name their keys, and their signatures were checked only by the clients.
