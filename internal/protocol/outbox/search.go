@@ -85,11 +85,8 @@ func (dp *dispatcher) probeAnswered(probe *attempt) {
 
 // searchAgain asks for the members anew if a delivery may be stuck because they have changed since they were listed.
 func (dp *dispatcher) searchAgain(d *pendingDelivery, listed time.Time) {
-	now, stuckAfter := dp.Env.Now, staleAfter*dp.Env.Timeout()
-	if _, requested := d.requester(0); requested || dp.Env.Lagging() {
-		stuckAfter = longestLate
-	}
-	if now.Sub(d.since) <= stuckAfter || now.Sub(listed) <= relocateEvery {
+	now := dp.Env.Now
+	if !dp.stuck(d) || now.Sub(listed) <= relocateEvery {
 		return
 	}
 	running := now.Sub(dp.searchFor(dp.destination(d)).persisted) <= relocateEvery
@@ -126,7 +123,35 @@ func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
 	}
 	s.asked = now
 	known, _ := dp.Trust.Members(d.stream.Recipient)
-	dp.Trust.LocateWith(d.stream.Recipient, effort, func() { dp.found(s, len(known) > 0) })
+	wanted := func() bool { return !dp.endIfNeedless(s) }
+	dp.Trust.LocateWith(d.stream.Recipient, effort, wanted, func() { dp.found(s, len(known) > 0) })
+}
+
+// endIfNeedless ends a search that no delivery needs, so that the next may begin at once. It reports whether it did.
+func (dp *dispatcher) endIfNeedless(s *search) bool {
+	if slices.ContainsFunc(s.waiting, dp.needsSearch) {
+		return false
+	}
+	s.persisted = time.Time{}
+	return true
+}
+
+// needsSearch reports whether a delivery still lacks a way to its destination.
+func (dp *dispatcher) needsSearch(d *pendingDelivery) bool {
+	if !dp.pending.alive(d) {
+		return false
+	}
+	known, listed := dp.Trust.Members(d.stream.Recipient)
+	return len(known) == 0 || dp.stuck(d) && dp.Env.Now.Sub(listed) > relocateEvery
+}
+
+// stuck reports whether a delivery has gone for so long without a receipt that the listed members may be wrong.
+func (dp *dispatcher) stuck(d *pendingDelivery) bool {
+	limit := staleAfter * dp.Env.Timeout()
+	if _, requested := d.requester(0); requested || dp.Env.Lagging() {
+		limit = longestLate
+	}
+	return dp.Env.Now.Sub(d.since) > limit
 }
 
 // found offers what has waited for a search. The way is open, so the node's other searches may be widened too.
@@ -135,6 +160,9 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	*s = search{}
 	if relocated && len(waiting) > 0 {
 		dp.again.Earn(dp.Env.Now, 2)
+	}
+	if len(waiting) > 0 && dp.Leaders.Leads() && !dp.Env.Lagging() {
+		dp.Trust.ShareMembers(waiting[0].stream.Recipient)
 	}
 	for _, d := range waiting {
 		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn

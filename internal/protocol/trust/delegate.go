@@ -88,7 +88,7 @@ func (s *Server) fetchFor(from quorum.PublicKey, m *peer.Ask) {
 	case s.lapsed(head):
 		s.fetcher.poll(m.Address, admit)
 	case m.Census && !atlas.Lacks(m.Known, head.Ref) && !s.follows(head.Prefix) && s.censuses.listed(head).census == nil:
-		s.fetcher.search(m.Address, Persistent, func() { s.answer(from, m, asked) })
+		s.fetcher.search(m.Address, func() { s.answer(from, m, asked) })
 	default:
 		admit()
 	}

@@ -34,12 +34,17 @@ type location struct {
 	since    time.Time
 	attempts int // its own, since anyone can keep the fetch that it joins going with a made-up key
 	wide     int // the attempt as which its question is routed, if not zero
+	wanted   func() bool
 	then     func()
 }
 
 // search asks who the members at an address are, and runs then if it finds out.
-func (fr *fetcher) search(place address.Address, effort Effort, then func()) {
-	fr.locate(&location{place: place, effort: effort, since: fr.env.Now, then: then})
+func (fr *fetcher) search(place address.Address, then func()) {
+	fr.searchWhile(func() bool { return true }, place, Persistent, then)
+}
+
+func (fr *fetcher) searchWhile(wanted func() bool, place address.Address, effort Effort, then func()) {
+	fr.locate(&location{place: place, effort: effort, since: fr.env.Now, wanted: wanted, then: then})
 }
 
 func (fr *fetcher) locate(l *location) {
@@ -48,7 +53,7 @@ func (fr *fetcher) locate(l *location) {
 		switch {
 		case fr.located(l):
 			l.then()
-		case l.attempts == locateAttempts:
+		case l.attempts == locateAttempts, !l.wanted():
 		case f.delegated || f.pages > 0 || l.effort == Persistent:
 			fr.locate(l)
 		case l.effort != Narrow:

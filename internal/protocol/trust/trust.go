@@ -111,11 +111,11 @@ func (t *Trust) Members(place address.Address) ([]chain.Node, time.Time) {
 }
 
 // Locate asks who the members at an address are, and runs then if it finds out.
-func (t *Trust) Locate(place address.Address, then func()) { t.fetcher.search(place, Persistent, then) }
+func (t *Trust) Locate(place address.Address, then func()) { t.fetcher.search(place, then) }
 
-// LocateWith does so with some effort.
-func (t *Trust) LocateWith(place address.Address, effort Effort, then func()) {
-	t.fetcher.search(place, effort, then)
+// LocateWith does so with some effort. It asks no further question once the answer is not wanted.
+func (t *Trust) LocateWith(place address.Address, effort Effort, wanted func() bool, then func()) {
+	t.fetcher.searchWhile(wanted, place, effort, then)
 }
 
 // Needed reports whether the section may still depend on this node's copy of its history.
