@@ -505,6 +505,7 @@ The old and new rules and planted violations were compared by reading. The port 
 | The outsider no longer plants twelve faults in each run's own record. | Yes for the judge, which has them in a stored record. That a run had mail to look for, and a complete drain, is now a rule. |
 | The lab's drains count under *a complete drain lacks nothing*. | They have no starting time, so nothing is due in them, and **that count means nothing for the lab.** Its lost mail is caught by *what was delivered can be read*, as before. |
 | A storm's node may exit with 5 (bb788692). | Yes. Only one whose store was damaged may exit at all, and it must give 5 if it says to delete `store/`, and otherwise 1. |
+| On several hosts, the lab looks for the chain behind a receipt on every host, and not only on the sender's (90ccebe8). | Yes for the promise. The sender's host still checks the receipt, under a key whose ID it works out itself, and some host must have followed links to that key. Hosts compare 64 bits of the ID, which no attacker of the lab's aims at. **The 62 receipts that the old check called forged on 500 machines were not put through it.** |
 
 ### The first review's proofs
 

@@ -86,7 +86,7 @@ The rule lets an outage anywhere excuse all mail, so two were also looked at by 
 
 ### What it does not show
 
-- Only four of the 29 messages that were held through a power cut of all machines had senders that never came back. The outsider's `backlog` has hundreds of times as many.
+- Only four of the 29 messages that were held through a power cut of all machines had senders that never came back. The outsider's `backlog` has hundreds of times as many, but only kills its nodes.
 - The faults' times are the plan's, corrected by the times that its partitions and the machines' own steps reported. They are good to about a second.
 - Nothing measured how many unsynced writes the power cuts really dropped.
 - The machines had CPU to spare, and their traffic went through tunnels. This says nothing of speed or overload.
