@@ -141,4 +141,5 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [What changed between the first version and aae01a19](changes-until-aae01a19.md)
 - [Input that was silently misread](mistakes-in-input.md)
 - [Ordinary surroundings](surroundings.md)
+- [The manual, tried from the outside](first-reading.md)
 - [Every bug, with its cause, its fix and its test](bugs/README.md)
