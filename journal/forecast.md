@@ -30,11 +30,34 @@ The lab also sets `batch` to 0. With the default of ten minutes keys change less
 
 ## The prediction for 1,000 machines
 
-This was committed before that run. It is for the quiet stretch, from 60 to 150 s.
+This was committed beforehand, at 9d3c23b8. It is for the quiet stretch, from 60 to 150 s.
 
 | Hops | Ends of handshakes | Links | Frames | kB | CPU ms | p50 ms | p99 ms | Largest node, MiB |
 |---|---|---|---|---|---|---|---|---|
 | 6.77 | 0.97 | 1.50 | 35.2 | 171.5 | 31.7 | 640 | 857 | 59.5 |
+
+## The run on 500
+
+Only 500 machines could be had, so the row above was never tested. The same code and the same two runs give this for 500, against the run at 26663702.
+
+| | Hops | Ends of handshakes | Links | Frames | kB | CPU ms | p50 ms | p99 ms | MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| Predicted | 6.13 | 0.91 | 1.14 | 34.7 | 169.8 | 31.1 | 639 | 855 | 58.3 |
+| Measured | 5.86 | 0.90 | 1.60 | 36.0 | 169.7 | 33.4 | 644 | 877 | 63.0 |
+
+The constant flatters those errors. From 100 machines to 500, CPU grew by 5.5 ms where the model had 1.9, and the largest node by 5.7 MiB where it had 1.0. Slower machines may explain the first, and a maximum over five times the nodes the second. Neither was shown.
+If the unexplained 3.6 ms comes again with each fivefold growth, the target takes 47 ms and not 43.
+
+That run failed after its quiet stretch: three receipts were 2 s late after the heal, and 62 [could not be traced](many-hosts.md#receipts-whose-chains-are-on-other-hosts). The model has nothing to say of either.
+The manual's figures are fitted to all three runs. The first two alone gave the target 41 ms, a p99 of 861 ms and 67 MiB.
+
+## 2,000 simulated sections through the faults
+
+`workloads/sections-faults.json` has 65,000 nodes at an eighth of the stand-in's load for each. **It was stopped after 45 minutes on three cores, at 92 of its 100 s, so it has no verdict.** It took 39 GiB.
+
+About 1,100 messages were in flight throughout the loss. At the heal 5,257 were, and about 2 s later 1,374. Those 2 s took the simulator seven times as long as others. It was also near its limit on memory.
+
+The simulator's prices were not fitted anew, for lack of a quiet machine. For the work of the real runs on 100 machines they give 23 ms a message, where 31 to 33 were measured.
 
 ## What else changes from 100 machines to 1,000
 

@@ -70,6 +70,16 @@ func TestASmallRunPredictsALargerOne(t *testing.T) {
 	}
 }
 
+// These are the errors that docs/scale.md states, in percent.
+func TestTheErrorOnARunThatWasNotFitted(t *testing.T) {
+	stated, later := forecast.Figures{5, 1, -29, -4, 0, -7, -1, -2, -7}, realRun(t, 500)
+	for i, predicted := range forecast.Fit(realRun(t, 25), realRun(t, 100)).Predict(standIn(t, 500), later.Age) {
+		if got := math.Round(100 * (predicted/later.Figures[i] - 1)); got != stated[i] {
+			t.Errorf("%v: the error is %v%%, and the manual says %v%%", forecast.Figure(i), got, stated[i])
+		}
+	}
+}
+
 func TestOnlyLinksGrowInProportion(t *testing.T) {
 	m := forecast.Fit(realRun(t, 25), realRun(t, 100))
 	small, large := m.Predict(standIn(t, 1000), forecast.Settled), m.Predict(standIn(t, 4000), forecast.Settled)
