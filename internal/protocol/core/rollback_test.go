@@ -135,6 +135,37 @@ func TestWholeRestart(t *testing.T) {
 			}
 		})
 	}
+	// Those that answer are no quorum of the key that the section knows, but are all of the key that it learns next.
+	t.Run("NeighbourHasShrunk", func(t *testing.T) {
+		t.Parallel()
+		const size, staying = 7, 4
+		params := chain.DefaultParams()
+		params.MinSeats, params.SplitSeats, params.MaxSeats, params.Batch = staying, size, size, 0
+		w := restoringNetworkWith(t, 1, size, params)
+		near, far, before := w.nodes[:size], w.nodes[size:], w.status(w.nodes[0]).Ref
+		stop(near)
+		leavers := far[staying:]
+		for _, n := range leavers {
+			w.turn(n, core.Leave{})
+		}
+		w.run(w.Params.Renewal)
+		if members := len(w.status(far[0]).Key.Roster); members != staying {
+			t.Fatalf("the neighbour has %d members", members)
+		}
+		stop(leavers)
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			tell, ok := m.(*peer.Tell)
+			return among(near, from.Key) || among(far, to) || ok && tell.Key == before
+		}
+		w.startAll(near)
+		w.run(5 * time.Second)
+		w.mustHaveKey(near, before)
+		w.pass = nil
+		w.run(30 * time.Second)
+		if w.status(near[0]).Ref == before {
+			t.Error("the section still waits")
+		}
+	})
 	t.Run("RollingRestartsNeedNoNeighbour", func(t *testing.T) {
 		t.Parallel()
 		w := newNetwork(t, 1)

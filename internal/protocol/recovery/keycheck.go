@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -68,7 +69,7 @@ func (c *KeyCheck) ask() {
 		return // it begins again under the new key
 	}
 	deadline := c.deadline()
-	if len(neighbours) == 0 || own.Birth.After(c.began.Add(params.Skew)) || c.env.Now.After(deadline) {
+	if c.confirmed() || own.Birth.After(c.began.Add(params.Skew)) || c.env.Now.After(deadline) {
 		c.passed = true
 		return
 	}
@@ -94,6 +95,21 @@ func (c *KeyCheck) ask() {
 	})
 }
 
+// confirmed reports whether a quorum of one neighbour's members knows no later key, or there is no neighbour.
+// That can come true without a further answer, when the node learns of a neighbour's next key.
+func (c *KeyCheck) confirmed() bool {
+	neighbours := c.atlas.Neighbours()
+	return len(neighbours) == 0 || slices.ContainsFunc(neighbours, func(neighbour atlas.Section) bool {
+		count := 0
+		for _, member := range neighbour.Roster {
+			if c.agreeing[member] {
+				count++
+			}
+		}
+		return count >= neighbour.Roster.Quorum()
+	})
+}
+
 // deadline is a twelfth of the renewal interval after the check began, since a section must outlive its neighbours.
 // It comes no later than halfway to the expiry of the section's key, or of the last of its neighbours' keys.
 // So a section neither expires while it waits, nor waits for neighbours that have long been down.
@@ -112,24 +128,16 @@ func (c *KeyCheck) Tell(from quorum.PublicKey, answer *peer.Tell) {
 	if c.passed || answer.ID != c.id || c.atlas.Own().Ref != c.key {
 		return
 	}
-	for _, neighbour := range c.atlas.Neighbours() {
-		if !neighbour.Roster.Has(from) {
-			continue
-		}
-		if answer.Key.Generation > c.key.Generation {
-			c.trust.Await(answer.Key, from, func() {})
-			return
-		}
-		c.agreeing[from] = true
-		count := 0
-		for _, member := range neighbour.Roster {
-			if c.agreeing[member] {
-				count++
-			}
-		}
-		c.passed = c.passed || count >= neighbour.Roster.Quorum()
+	if !slices.ContainsFunc(c.atlas.Neighbours(), func(n atlas.Section) bool { return n.Roster.Has(from) }) {
+		return
 	}
-	if c.passed {
+	if answer.Key.Generation > c.key.Generation {
+		c.trust.Await(answer.Key, from, func() {})
+		return
+	}
+	c.agreeing[from] = true
+	if c.confirmed() {
+		c.passed = true
 		c.term.Stir()
 	}
 }
