@@ -43,7 +43,7 @@ Each start used to cost a head. To go on in the old stream is unsafe if the dire
 | Ask a quorum first | Copies that start together are all told yes, and fork the stream. |
 | **Members grant the next number to one question, before anything is signed** | Chosen. `TestNoTwoCopiesResumeOneStream` models it. The question takes the place of the one for a new stream's rank. But the message is not saved meanwhile, so it has 2 s. |
 
-Grants are only in memory. If most members forget one before its message comes, two copies can still meet, as clones of a running client can. A gateway holds its messages back, and so opens new streams as before.
+Grants are only in memory, so a member grants nothing for a head from before it started: we first let it, and [a rollback then had a number used twice](bugs/RB3.md). Clones of a running client can still meet. A gateway holds its messages back, and so opens new streams as before.
 
 ## Runs
 

@@ -7,6 +7,16 @@ func orderMutants() []mutant {
 	const history = "internal/protocol/clientcore/history.go"
 	return []mutant{
 		{
+			"order: a member lets a client resume from a head that it has found on its disk",
+			"internal/protocol/poll/claims.go", " && ps.Atlas.Seated()", "",
+			inPackage("protocol/core", "Resuming"), "a number that has been used",
+		},
+		{
+			"order: a member lets a client resume from a head that it has taken in doubt",
+			"internal/protocol/poll/claims.go", " && before.Doubt == stream.Sure", "",
+			inPackage("protocol/core", "Resuming"), "a number that has been used",
+		},
+		{
 			"order: a voter lets a new stream overtake accepted mail",
 			"internal/protocol/stream/others.go", "return other != e.Stream &&", "return false &&",
 			inPackage("protocol/core", "ALiarHasNoNewStream"), "members vote for the new stream",

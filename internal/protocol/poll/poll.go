@@ -38,14 +38,13 @@ func New(member *delivery.Member, mb *mailbox.Mailbox) *Polls {
 	return &Polls{
 		Member: member, mailbox: mb,
 		calls: map[call.ID]*question{}, room: quota.NewPool[quota.Host](questionBytes, questionBytes/2, 0),
-		pollers: map[quorum.PublicKey]time.Time{}, overheard: map[quorum.Hash]time.Time{}, claims: claims{},
+		pollers: map[quorum.PublicKey]time.Time{}, overheard: map[quorum.Hash]time.Time{},
 		next: uint64(member.Env.Now.UnixMilli()), // so that words from before a restart match nothing
 	}
 }
 
 // Shed forgets what has waited too long to matter.
 func (ps *Polls) Shed() {
-	ps.shedClaims()
 	now := ps.Env.Now
 	maps.DeleteFunc(ps.pollers, func(_ quorum.PublicKey, at time.Time) bool { return now.Sub(at) > pollerFor })
 	maps.DeleteFunc(ps.overheard, func(_ quorum.Hash, at time.Time) bool { return now.Sub(at) > 2*ps.Env.Timeout() })

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/mailbox"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/poll"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -29,7 +30,9 @@ func newSection(t *testing.T) *section {
 	s.sent = nodes.Write(s.alice, far.Identity("bob"), "one", "two")
 	for _, n := range nodes {
 		n.Store(mail.Outbox, s.sent)
-		s.polls = append(s.polls, poll.New(n.Member, mailbox.New(n.Member)))
+		polls := poll.New(n.Member, mailbox.New(n.Member))
+		polls.Touched(new(stream.Entry), n.Ledger.Get(mail.Outbox, s.sent.Stream))
+		s.polls = append(s.polls, polls)
 	}
 	return s
 }
