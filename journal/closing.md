@@ -68,5 +68,5 @@ Grants are only in memory, so a member grants nothing for a head from before it 
 - [Counts of missed mail](bugs/ST9.md) come from the heads. A tally keeps each lasting recipient's total, but the count for one sender falls.
 - [A flood of streams with no date](bugs/RM2.md) still fills a section for good.
 - A node that was away for days keeps the mail that it then held unread, as mail that its source cannot certify again. It asks about that once after each start, and only a salvage serves it.
-- A flush can be confirmed early, for a letter that arrives days late in a section that forgets, in the moment before a quorum has it.
+- [A flush can be confirmed early](bugs/ST10.md), for a letter that arrives days late in a section that forgets, in the moment before a quorum has it.
 - Mail waits while a handover prunes. For the target's 32,000 boxes among a million that took 1.3 s in memory, on a busy machine (`BenchmarkPrune`). The leader pays it twice and each voter once, and all then delete the boxes. It has not been measured on a disk. A pruned tree that is kept up to date before the seal would spare most of it.

@@ -10,8 +10,8 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lost mail and wrong answers
 
-- [K3](K3.md): If over a third of a section's members are lost for good, its mail waits until its key has expired and the anchors' operators have run `lanternet rescue`. What it had recorded can be read meanwhile. If no member survives, mail that was accepted for it waits for ever. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and a clone of the running sender signs another for its number, the other gets a receipt and that reader cannot take it. Its other senders' mail can then wait until that sender's is discarded. (`TestNoRivalOfACertifiedMessageGetsAReceipt`)
+- [ST10](ST10.md): In a section that forgets old streams, a flush can be confirmed too early for a letter that arrives days late. A reader that then loses its state may get that letter again. Nothing is lost. (`TestNoFlushIsConfirmedBeforeItsLetterHasArrived`)
 
 ## Collapse under overload
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
 
 // These scenarios stop a section in ways for which no cure is known that keeps P2. Each demands a receipt all the same.
@@ -25,11 +26,24 @@ func receiptInTime(w *World, t *testing.T, s *Stream) error {
 	return nil
 }
 
-func TestASectionGoesOnThatHasLostTwelveOfTwentyFive(t *testing.T) {
+// This is a limit: to the survivors, the twelve might be only cut off, and signing with liars.
+func TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder(t *testing.T) {
 	t.Parallel()
-	w, s := losses["twelve gone"](t)
-	w.Run(5 * time.Minute)
-	knownbug.Expect(t, "K3", "no receipt has come", receiptInTime(w, t, s))
+	attempt(t, "without one", func(t *testing.T) {
+		w, s := losses["twelve gone"](t)
+		w.Run(5 * time.Minute)
+		if receiptInTime(w, t, s) == nil {
+			t.Error("the survivors have given a receipt")
+		}
+	})
+	attempt(t, "with one", func(t *testing.T) {
+		s := newStricken(t, Full(), 25, "0", "1")
+		crashAll(s.lose(map[string]int{"1": 12}))
+		s.staysStopped(12 * time.Minute)
+		s.order(map[survey.Cause]int{survey.NoQuorum: 1}).Deliver()
+		s.exchange(3 * time.Minute)
+		s.finish()
+	})
 }
 
 // Eight of 25 answer every probe and roll call, and sign nothing else. Then one honest member crashes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/atlas/atlastest"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
@@ -51,6 +52,10 @@ func (s *section) ask(q call.Question, signer *quorum.Secret) map[int]*peer.Tell
 	s.polls[0].Flush()
 	for _, sent := range first.Run(0) {
 		seat := first.Atlas.Own().Roster.Seat(sent.To)
+		if own, ok := sent.Message.(*peer.TellMarks); ok { // a word on acknowledgements goes by way of the disk
+			words[seat] = own
+			continue
+		}
 		s.polls[seat].AskMarks(first.Key, sent.Message.(*peer.AskMarks))
 		words[seat] = atlastest.All[*peer.TellMarks](s.nodes[seat].Run(0))[0]
 	}
@@ -116,4 +121,26 @@ func TestAStreamsNextNumberIsGrantedToOneQuestion(t *testing.T) {
 			t.Errorf("question %d is told that the number is taken: %v", nonce, taken)
 		}
 	}
+}
+
+// A reader has had an old stream's first letter on its source's certificate. No member has recorded that letter yet.
+func TestNoFlushIsConfirmedBeforeItsLetterHasArrived(t *testing.T) {
+	confirmed := func(horizon mail.Epoch) bool {
+		s := newSection(t)
+		for _, n := range s.nodes {
+			n.Ledger.Closure.SetHorizon(stream.Horizon{Since: [2]mail.Epoch{horizon, horizon}})
+		}
+		late := mail.Stream{
+			Sender: s.nodes.Identity("carol").Public(), Recipient: mail.AddressOf(s.alice.Public()),
+			Nonce: mail.Dated([8]byte{}, 1),
+		}
+		q := s.question()
+		q.Box, q.Streams, q.Reached = mail.Inbox, []mail.Stream{late}, []call.Number{1}
+		q.Acks = []mail.Ack{mail.NewAck(s.nodes[0].Env.Net, s.alice, late, mail.Position{Number: 1})}
+		return s.hear(s.ask(q, s.alice), 0, 1, 2, 3, 4)[0].Acknowledged[0] > 0
+	}
+	if confirmed(1) {
+		t.Fatal("it is confirmed even by a section that has forgotten no stream of that age")
+	}
+	knownbug.Expect(t, "ST10", "a quorum confirms", knownbug.If(confirmed(2), "a quorum confirms what it has not stored"))
 }
