@@ -15,3 +15,4 @@ The simulator now has uneven machines and a queue for packets. With those it col
 9. At 100 machines the healing cost 27,000 wide questions and 25,000 answers a second, and 103 MiB. Both would grow at 1,000, of which only one run can be paid. Do 100 pass with the changes since, and what is left of those?
 10. 100 machines of two cores are a third busy when quiet, and bear the healing. Do 1,000 pass, with 1,543 sections, half as many hops again and ten times the links? Nothing smaller has those.
 11. 500 machines had three receipts 2 s late, after a healing in which searches were half of all frames. The simulator now has half as many. Do 500 pass? At 100 the searches were too few to show.
+12. That run was lost unread, with the machine that drove it. What is left pays for 450 machines. Do they pass, and is the memory at the healing that of connections?
