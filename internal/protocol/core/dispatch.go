@@ -111,9 +111,6 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Tell:
 		n.trust.Tell(from, m)
 		n.membership.Recovery.KeyCheck.Tell(from, m)
-		if from == n.leaders.Leader().Key {
-			n.trust.TakeMembers(from, m)
-		}
 	case *peer.AskVouch:
 		n.trust.Vouches.AskVouch(from, m)
 	case *peer.VouchVote:

@@ -161,9 +161,6 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	if relocated && len(waiting) > 0 {
 		dp.again.Earn(dp.Env.Now, 2)
 	}
-	if len(waiting) > 0 && dp.Leaders.Leads() && !dp.Env.Lagging() {
-		dp.Trust.ShareMembers(waiting[0].stream.Recipient)
-	}
 	for _, d := range waiting {
 		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn
 		if due && dp.pending.alive(d) && d.held > 0 {

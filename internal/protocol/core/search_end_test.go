@@ -33,31 +33,6 @@ func (w *network) sendFar(member *node) call.ID {
 	return w.call(member, call.Send{Messages: s.write(1, 1)})
 }
 
-func TestOnlyTheLeaderSearchesForADestinationThatItFinds(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 2).warm()
-	source, destination := w.nodes[seats:2*seats], w.nodes[2*seats:3*seats]
-	searchers, offerers := map[*node]bool{}, map[*node]bool{}
-	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		if !slices.Contains(source, from) || !is[*peer.Packet](m) {
-			return true
-		}
-		if searchIn(m) != nil {
-			searchers[from] = true
-			return true
-		}
-		if among(destination, to) {
-			offerers[from] = true
-		}
-		return len(m.(*peer.Packet).Body) == 0
-	}
-	w.sendFar(w.leaderAmong(source))
-	w.run(14 * time.Second)
-	if len(searchers) != 1 || len(offerers) != seats {
-		t.Errorf("%d members searched, and %d made an offer to the destination", len(searchers), len(offerers))
-	}
-}
-
 func TestASearchEndsOnceItsMailHasArrived(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2).warm()
