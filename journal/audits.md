@@ -333,6 +333,27 @@ A first start at d374a134 was stopped after two minutes for the newer commit. Wh
 
 None of these aims at a crew, or rolls back only a recipient's section. Only simulated tests do.
 
+### After the splits of the large types
+
+Each ran once on its commit, beside other work, with disks in memory.
+
+| Commit | Command | Result |
+|---|---|---|
+| babd3ef3 | `make outsider` | Passed, all eight, with 13,316 messages. The longest wait outside outages was 19.8 s. |
+| babd3ef3 | `make audit` | Passed, with 5,354 messages. The longest such wait was 11.8 s. |
+| babd3ef3 | `make everyday` | Passed, all 31. In `sleepy-nodes` and both `reboots*`, two nodes were still knocking at the end, which no rule forbids. |
+| babd3ef3 | `make record` | 13 of 25 had passed, and none failed, when the machine restarted. The other 12 passed at 58f455bb, whose product is the same. The longest such wait was 13.3 s. |
+| b3b90a44 | `make outsider` | **Failed**: . |
+| b3b90a44 | `make audit` | **Failed**: . |
+| b3b90a44 | `make everyday` | **Failed**: . |
+| b3b90a44 | `make record` | **Failed**: . |
+
+**All four passed at babd3ef3, which had [RB3](bugs/RB3.md) and [SD5](bugs/SD5.md).** So they do not catch a resumed sender that is restored with its section.
+They judge the fifth promise only between client and node. Between nodes `make record` merely counts repeated links, which were up to a third ([K43](bugs/K43.md)). Only `make audit` has hostile members.
+
+42824821 let a leader pass a destination's census to its members, and ended a search that no mail needs. It kept the first promise, since a census must match a live, proved key.
+**It weakened the fourth:** one hostile leader could make mail take 43.5 s that had taken 2. Its test repeated one old census, where it takes several in turn. The passing on was taken out, and [OC1](bugs/OC1.md) is what remains.
+
 ## Fault tests that were changed
 
 Every change to the simulator, the runner, the attackers, the workloads and the store's tests was read. Where an old check
@@ -506,6 +527,14 @@ The old and new rules and planted violations were compared by reading. The port 
 | The lab's drains count under *a complete drain lacks nothing*. | They have no starting time, so nothing is due in them, and **that count means nothing for the lab.** Its lost mail is caught by *what was delivered can be read*, as before. |
 | A storm's node may exit with 5 (bb788692). | Yes. Only one whose store was damaged may exit at all, and it must give 5 if it says to delete `store/`, and otherwise 1. |
 | On several hosts, the lab looks for the chain behind a receipt on every host, and not only on the sender's (90ccebe8). | Yes for the promise. The sender's host still checks the receipt, under a key whose ID it works out itself, and some host must have followed links to that key. Hosts compare 64 bits of the ID, which no attacker of the lab's aims at. **The 62 receipts that the old check called forged on 500 machines were not put through it.** |
+
+### Since the long poles were shortened
+
+| Change | Is it as strict? |
+|---|---|
+| Tests run side by side, the simulator's audit decodes less, and more tests are slow (7fb1d7af, d191c7c5). | Yes for `make test`: no assertion, seed, count or limit changed. `make quick` checks less, and no longer the documents' links or the checker's rules. |
+| The planted bug of a head without a certificate names a test in `repair` (ee4f337f). | That test catches it, and so does `TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed`. `TestAHandoverInTheMidstOfADenialEnds` passes with it, so **that test no longer shows [DB1](bugs/DB1.md)**. |
+| `make overload` demands that a tenth of the burst was refused or told to wait, where it demanded one refusal. | By reading, yes for the promises: the limits on loss, memory, the deadline and recovery stand, and no promise demands a refusal. But the count includes waits for other reasons than a full section, and the run no longer shows that a refused client recovers. |
 
 ### The first review's proofs
 

@@ -49,6 +49,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
 - [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`make campaign`, rarely)
 - [DN1](DN1.md): If a section holds accepted mail for dozens of sections that are cut off, and a hostile leader lies on the way to another, mail for that one can take over 30 s. Nothing is lost. (`TestAnyNumberOfDarkSectionsHideNoDestination`)
+- [OC1](OC1.md): If a distant section has replaced all its members within a key's life, a hostile leader at the source and a hostile relay can delay mail for it by about 16 s for each past census. Nothing is lost. (`TestPastCensusesInTurnMakeNoMailLate`)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
 - [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. No fix has been tried. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
