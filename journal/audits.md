@@ -343,10 +343,10 @@ Each ran once on its commit, beside other work, with disks in memory.
 | babd3ef3 | `make audit` | Passed, with 5,354 messages. The longest such wait was 11.8 s. |
 | babd3ef3 | `make everyday` | Passed, all 31. In `sleepy-nodes` and both `reboots*`, two nodes were still knocking at the end, which no rule forbids. |
 | babd3ef3 | `make record` | 13 of 25 had passed, and none failed, when the machine restarted. The other 12 passed at 58f455bb, whose product is the same. The longest such wait was 13.3 s. |
-| b3b90a44 | `make outsider` | **Failed**: . |
-| b3b90a44 | `make audit` | **Failed**: . |
-| b3b90a44 | `make everyday` | **Failed**: . |
-| b3b90a44 | `make record` | **Failed**: . |
+| b3b90a44 | `make outsider` | Not finished when this was written. |
+| b3b90a44 | `make audit` | Not finished when this was written. |
+| b3b90a44 | `make everyday` | Not finished when this was written. |
+| b3b90a44 | `make record` | Not finished when this was written. |
 
 **All four passed at babd3ef3, which had [RB3](bugs/RB3.md) and [SD5](bugs/SD5.md).** So they do not catch a resumed sender that is restored with its section.
 They judge the fifth promise only between client and node. Between nodes `make record` merely counts repeated links, which were up to a third ([K43](bugs/K43.md)). Only `make audit` has hostile members.
