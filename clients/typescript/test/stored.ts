@@ -1,7 +1,7 @@
 // The application with which internal/livetest/stored writes and opens a store.
 // It is device DEVICE of two of the identity "tess", and keeps its store in the directory tessDEVICE.
 //
-// Usage: stored.js DEVICE (take COUNT | drain | flush | send TO WORD | verify FILE PAYLOAD TO)
+// Usage: stored.js DEVICE (take COUNT | drain | flush | send TO WORD | post TO FILE | verify FILE PAYLOAD TO)
 
 import { readFile } from "node:fs/promises";
 import { directoryStore } from "../src/directory.js";
@@ -42,6 +42,10 @@ if (verb === "verify") {
   await verifyReceiptFile(network, await readFile(args[0]!, "utf8"), { payload: await readFile(args[1]!), to: args[2]! });
 } else if (verb === "send") {
   sendOnSignals(await open(), args[0]!, args[1]!);
+} else if (verb === "post") {
+  const client = await open();
+  await client.post(args[0]!, await readFile(args[1]!), { name: args[1]! });
+  await client.close();
 } else {
   const client = await open();
   if (verb !== "flush") await read(client, verb === "take" ? Number(args[0]) : Infinity);

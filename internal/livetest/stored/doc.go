@@ -5,5 +5,6 @@
 //	go test ./internal/livetest/stored -run Make -release CHECKOUT -archive testdata/COMMIT.tar.gz
 //
 // With -hosts N that stores a small network with tickets instead, as the manual founds one.
+// With -files it stores such a network with unfinished files, listed devices, stamps and a gateway of two identities.
 // The archives hold keys that protect nothing. Their networks' files and keys last for over 90 years.
 package stored

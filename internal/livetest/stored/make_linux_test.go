@@ -14,6 +14,7 @@ var (
 	release = flag.String("release", "", "a checkout of the release whose programs TestMake runs")
 	archive = flag.String("archive", "", "the file that TestMake writes")
 	hosts   = flag.Int("hosts", 0, "have TestMake store a network of so many hosts, with tickets, and not two sections")
+	files   = flag.Bool("files", false, "have TestMake store unfinished files, listed devices, stamps and a shared gateway")
 )
 
 // TestMake has a release write one of each thing that it stores.
@@ -23,9 +24,12 @@ func TestMake(t *testing.T) {
 	}
 	inOwnNetwork(t, *release, func(programs string) {
 		s := newSite(t, programs)
-		if *hosts > 0 {
+		switch {
+		case *files:
+			s.storeFilesAndStamps()
+		case *hosts > 0:
 			s.storeTicketed(*hosts)
-		} else {
+		default:
 			sending, receiving := s.foundTwoSections()
 			s.makeUsers()
 			s.storeDeliveredMail()

@@ -16,6 +16,8 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Run("aae01a19", func(t *testing.T) { unpack(t, programs, "aae01a19").opensWhole() })
 		t.Run("aae01a19-one-host", func(t *testing.T) { unpack(t, programs, "aae01a19-one-host").ticketedGoesOn(1) })
 		t.Run("aae01a19-five-hosts", func(t *testing.T) { unpack(t, programs, "aae01a19-five-hosts").ticketedGoesOn(5) })
+		t.Run("626e01b6", func(t *testing.T) { unpack(t, programs, "626e01b6").opensWhole() })
+		t.Run("626e01b6-files", func(t *testing.T) { unpack(t, programs, "626e01b6-files").filesAndStampsOpenWhole() })
 	})
 }
 
@@ -93,25 +95,30 @@ func (s *site) mailIsWhole() {
 		mail += s.run("recv", "bob", "--drain")
 		return strings.Contains(mail, "gone 2")
 	})
-	got := map[string]string{}
-	for line := range strings.Lines(mail) {
-		sender, text, _ := strings.Cut(line, ": ")
-		got[sender] += text
-	}
-	for sender, want := range map[string]string{
+	s.mailIs(mail, map[string]string{
 		"alice": numbered("alice", 6, 20) + s.read("large") + "\n" + numbered("alice", 21, 22),
 		"gone":  numbered("gone", 1, 2),
 		"late":  numbered("late", 1, 2),
 		"tess":  numbered("tess", 1, 3),
 		"shop":  "gateway deleted\ngateway delivered\ngateway accepted\ngateway pending\ngateway new\n",
-	} {
+	})
+	s.same("a second drain", s.run("recv", "bob", "--drain"), "")
+}
+
+// mailIs compares what `recv` has printed with the lines that each sender has sent.
+func (s *site) mailIs(mail string, sent map[string]string) {
+	got := map[string]string{}
+	for line := range strings.Lines(mail) {
+		sender, text, _ := strings.Cut(line, ": ")
+		got[sender] += text
+	}
+	for sender, want := range sent {
 		s.same("the mail from "+sender, got[sender], want)
 		delete(got, sender)
 	}
 	if len(got) > 0 {
 		s.Errorf("mail that nobody sent: %v", got)
 	}
-	s.same("a second drain", s.run("recv", "bob", "--drain"), "")
 }
 
 func (s *site) rulesHold() {

@@ -114,11 +114,12 @@ type site struct {
 	ctx                 context.Context
 	programs, dir, logs string
 	running             map[string]*exec.Cmd // by name
+	token               string               // for the gateway, if it needs one
 }
 
 func newSite(t *testing.T, programs string) *site {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	s := &site{t, ctx, programs, t.TempDir(), t.TempDir(), map[string]*exec.Cmd{}}
+	s := &site{t, ctx, programs, t.TempDir(), t.TempDir(), map[string]*exec.Cmd{}, ""}
 	t.Cleanup(func() {
 		s.killAll()
 		cancel()
@@ -309,10 +310,10 @@ func hasAll(text string, parts ...string) bool {
 	return true
 }
 
-func (s *site) startGateway() {
+func (s *site) startGateway(flags ...string) {
 	s.Helper()
 	starts := strings.Count(s.log("gateway"), "is at")
-	s.start("gateway", s.lanternet("gateway", "shop", "--listen", gatewayAddress))
+	s.start("gateway", s.lanternet(append([]string{"gateway", "shop", "--listen", gatewayAddress}, flags...)...))
 	s.await("the gateway listens", func() bool { return strings.Count(s.log("gateway"), "is at") > starts })
 }
 
@@ -324,6 +325,9 @@ func (s *site) call(method, path, key, content string, statuses ...int) string {
 	check(s.T, err)
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
+	}
+	if s.token != "" {
+		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
 	response, err := http.DefaultClient.Do(request)
 	check(s.T, err)
