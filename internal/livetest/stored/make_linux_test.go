@@ -39,7 +39,7 @@ func TestMake(t *testing.T) {
 		s.write("made-by", s.run("version"))
 		// A node makes its reserve again.
 		tool(t, "tar", "--exclude=reserve", "--exclude=.lock-*", "--owner=0", "--group=0", "--numeric-owner",
-			"-czf", *archive, "-C", s.dir, ".")
+			"-caf", *archive, "-C", s.dir, ".")
 	})
 }
 

@@ -23,7 +23,9 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 
 func unpack(t *testing.T, programs, name string) *site {
 	s := newSite(t, programs)
-	tool(t, "tar", "-xzf", filepath.Join("testdata", name+".tar.gz"), "-C", s.dir)
+	archives, err := filepath.Glob(filepath.Join("testdata", name+".tar.*"))
+	check(t, err)
+	tool(t, "tar", "-xf", archives[0], "-C", s.dir)
 	return s
 }
 
