@@ -4,14 +4,26 @@ import (
 	"context"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // TransportOver returns a transport whose calls go to a carrier.
 func TransportOver(carrier remote.Carrier) *Transport { return &Transport{carrier: carrier} }
+
+// InterceptCommits puts a function in the place of the store's commits. Call it before the client has anything to save.
+func (c *Client) InterceptCommits(through func(commit func() error) (doubtful bool, err error)) {
+	c.store.write = func(db *boltfile.DB, writes []clientcore.Record) (bool, error) {
+		return through(func() error {
+			_, err := write(db, writes)
+			return err
+		})
+	}
+}
 
 // SealWithSeed encrypts as any sender can who has read docs/api.md.
 func SealWithSeed(n *chain.Network, seed quorum.Hash, to Identity, stream mail.Stream, after mail.Position, plaintext []byte) []byte {

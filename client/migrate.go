@@ -2,25 +2,62 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/wire"
 )
+
+// migration is given the store, and the client's directory.
+type migration func(bucket *boltfile.Bucket, dir string) error
 
 // migrations rewrite a store's records from one format to the next. The first starts from format 1.
 // Adding one raises the version.
-var migrations = []func(*boltfile.Bucket) error{
+var migrations = []migration{
 	// Format 2 adds the device's key. A client of format 1 would ignore that, and acknowledge for all devices.
-	func(*boltfile.Bucket) error { return nil },
+	func(*boltfile.Bucket, string) error { return nil },
 	// The next adds envelopes and files. An earlier client would take a file's parts for letters, and never finish it.
-	func(*boltfile.Bucket) error { return nil },
+	func(*boltfile.Bucket, string) error { return nil },
+	sumCopies,
+}
+
+// sumCopies makes format 4, in which a file's record has the hashes of its parts.
+func sumCopies(bucket *boltfile.Bucket, dir string) error {
+	var posts []clientcore.Record
+	err := bucket.ForEach(func(key, value []byte) error {
+		if key[0] != tablePost {
+			return nil
+		}
+		var p post
+		if err := wire.Decode(value, wire.Func(p.codeLetter)); err != nil {
+			return err
+		}
+		file, err := os.Open(copyPath(dir, p.opening.Salt))
+		if err == nil {
+			defer file.Close()
+			_, err = p.copy.sum(file)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		posts = append(posts, clientcore.Record{Key: bytes.Clone(key), Value: wire.Encode(wire.Func(p.code))})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return apply(bucket, posts)
 }
 
 // stateVersion is the format that this client writes.
 func stateVersion() byte { return byte(len(migrations) + 1) }
 
 // migrate brings a store to stateVersion. The caller's transaction makes that happen wholly or not at all.
-func migrate(bucket *boltfile.Bucket) error {
+func migrate(bucket *boltfile.Bucket, dir string) error {
 	owner := bytes.Clone(bucket.Get([]byte{tableOwner}))
 	if len(owner) == 0 || owner[0] == stateVersion() {
 		return nil
@@ -29,7 +66,7 @@ func migrate(bucket *boltfile.Bucket) error {
 		return fmt.Errorf("it has format %d, and this client reads formats up to %d", owner[0], stateVersion())
 	}
 	for ; owner[0] < stateVersion(); owner[0]++ {
-		if err := migrations[owner[0]-1](bucket); err != nil {
+		if err := migrations[owner[0]-1](bucket, dir); err != nil {
 			return fmt.Errorf("migrating it from format %d: %w", owner[0], err)
 		}
 	}

@@ -15,13 +15,13 @@ func TestAStoreIsMigratedWhollyOrNotAtAll(t *testing.T) {
 	present := migrations
 	defer func() { migrations = present }()
 	const key = "\xffmarks"
-	mark := func(with string, outcome error) func(*boltfile.Bucket) error {
-		return func(b *boltfile.Bucket) error {
+	mark := func(with string, outcome error) migration {
+		return func(b *boltfile.Bucket, _ string) error {
 			return errors.Join(b.Put([]byte(key), []byte(string(b.Get([]byte(key)))+with)), outcome)
 		}
 	}
 	dir := t.TempDir()
-	open := func(later ...func(*boltfile.Bucket) error) (marks string, err error) {
+	open := func(later ...migration) (marks string, err error) {
 		migrations = slices.Concat(present, later)
 		s, _, err := openStore(dir, quorum.Hash{}, nil)
 		if err != nil {
@@ -33,7 +33,7 @@ func TestAStoreIsMigratedWhollyOrNotAtAll(t *testing.T) {
 		}
 		return marks, errors.Join(err, s.close())
 	}
-	opens := func(want string, later ...func(*boltfile.Bucket) error) {
+	opens := func(want string, later ...migration) {
 		t.Helper()
 		if marks, err := open(later...); marks != want || err != nil {
 			t.Fatalf("the store has %q, want %q: %v", marks, want, err)

@@ -1,14 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -17,18 +12,15 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-const (
-	// tablePost has, by salt, each letter with an envelope that has not ended.
-	tablePost = 'E'
-	// copiesDir has, by salt, the content of each such letter that has several parts.
-	copiesDir = "sending"
-)
+// tablePost has, by salt, each letter with an envelope that has not ended.
+const tablePost = 'E'
 
 // Post is Send for a letter with an envelope, whose content may be a whole file of up to mail.MaxFile bytes. It sets
 // the envelope's Size, and its Sent unless that is given. Larger content fails with mail.ErrFileTooLarge.
 //
 // A file is copied to the client's directory before Post returns, and goes on from where it was after a crash. It has
 // one receipt, and arrives as one letter. Until it has ended, Send and Post to the same recipient wait.
+// No part is signed from a copy that has changed: the client stops, or does not open, with ErrDamaged.
 func (c *Client) Post(ctx context.Context, to Identity, envelope mail.Envelope, content io.Reader) (*Sending, error) {
 	return saved(c.QueuePost(ctx, to, envelope, content))
 }
@@ -46,12 +38,13 @@ func (c *Client) queuePost(ctx context.Context, to Identity, e mail.Envelope, co
 		return nil, err
 	}
 	p := &post{c: c, to: to, opening: Opening{Salt: newSalt(), Envelope: &e}}
+	p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
 	if !c.config.Raw {
 		p.opening.Seed = new(postSeed(c.network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
 	sending, err := p.start(ctx, content)
 	if err != nil {
-		p.removeCopy()
+		p.copy.remove()
 	}
 	return sending, err
 }
@@ -64,12 +57,17 @@ type post struct {
 	stream  mail.Stream // of its first part
 	first   uint64      // the Sending.Number of that part
 
-	content io.ReaderAt
+	copy    fileCopy
 	sending *Sending // that the application holds, and that stands in the queue for the last part
 	transfer
 }
 
 func (p *post) code(c *wire.Coder) {
+	p.codeLetter(c)
+	wire.List(c, &p.copy.sums, maxFileParts)
+}
+
+func (p *post) codeLetter(c *wire.Coder) {
 	c.Fixed(p.to[:])
 	(*codedOpening)(&p.opening).Code(c)
 	wire.Optional(c, &p.opening.Envelope)
@@ -82,10 +80,6 @@ func (p *post) parts() int { return p.opening.Envelope.Parts() }
 
 func (p *post) last() uint64 { return p.first + uint64(p.parts()) - 1 }
 
-func (p *post) path() string {
-	return filepath.Join(p.c.config.Dir, copiesDir, fmt.Sprintf("%016x", p.opening.Salt))
-}
-
 // save has the post's record written, or deleted if value is nil, together with the machine's next records.
 func (p *post) save(value []byte) {
 	if p.c.config.Dir != "" {
@@ -94,52 +88,14 @@ func (p *post) save(value []byte) {
 	}
 }
 
-// copy reads the content: into memory if it has one part, and else into a file.
-func (p *post) copy(content io.Reader) error {
-	e := p.opening.Envelope
-	start, err := io.ReadAll(io.LimitReader(content, mail.MaxSingle+1))
-	if err != nil || len(start) <= mail.MaxSingle {
-		p.content, e.Size = bytes.NewReader(start), int64(len(start))
-		return err
-	}
-	file, err := p.createCopy()
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNotSaved, err)
-	}
-	p.content = file
-	e.Size, err = io.Copy(file, io.LimitReader(io.MultiReader(bytes.NewReader(start), content), mail.MaxFile+1))
-	if dir := p.c.config.Dir; err == nil && dir != "" {
-		err = errors.Join(file.Sync(), syncDir(filepath.Dir(p.path())), syncDir(dir))
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNotSaved, err)
-	}
-	return e.Check()
-}
-
-func (p *post) createCopy() (*os.File, error) {
-	if p.c.config.Dir == "" {
-		return namelessFile("")
-	}
-	if err := os.MkdirAll(filepath.Dir(p.path()), 0o700); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(p.path(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-}
-
-// removeCopy frees the content's file, if it has one. A copy that is left is removed at the next Open.
-func (p *post) removeCopy() {
-	if file, ok := p.content.(*os.File); ok {
-		_ = file.Close()
-		if p.c.config.Dir != "" {
-			_ = os.Remove(p.path())
-		}
-	}
-}
-
 // start queues the first part.
 func (p *post) start(ctx context.Context, content io.Reader) (*Sending, error) {
-	if err := p.copy(content); err != nil {
+	size, err := p.copy.write(content)
+	if err != nil {
+		return nil, err
+	}
+	p.opening.Envelope.Size = size
+	if err := p.opening.Envelope.Check(); err != nil {
 		return nil, err
 	}
 	d, err := p.draft(0)
@@ -151,14 +107,18 @@ func (p *post) start(ctx context.Context, content io.Reader) (*Sending, error) {
 
 // draft returns a part, ready to be signed. Its bytes depend only on the post's record, its content and its place.
 func (p *post) draft(index int) (draft, error) {
-	plaintext, err := p.opening.plaintext(p.content, index)
+	part, err := p.copy.part(p.opening.Envelope, index)
+	if err != nil {
+		return draft{}, err
+	}
+	plaintext := part.Plaintext()
 	payloadAt := func(stream mail.Stream, after mail.Position) ([]byte, error) {
 		if index > 0 && (stream != p.stream || after.Number != p.opening.After.Number+uint64(index)) {
 			return nil, errAbandoned
 		}
 		return p.opening.payload(p.c.network, p.to, stream, after, plaintext)
 	}
-	return draft{payloadAt: payloadAt, salt: p.opening.Salt, post: p, continues: index > 0}, err
+	return draft{payloadAt: payloadAt, salt: p.opening.Salt, post: p, continues: index > 0}, nil
 }
 
 // enqueue notes a part that is about to be submitted, and returns what stands for it in the queue.
@@ -238,7 +198,8 @@ func (c *Client) restorePosts(saved []clientcore.Record) error {
 		if err := wire.Decode(r.Value, wire.Func(p.code)); err != nil {
 			return err
 		}
-		posts[p.opening.Salt], needed[p.path()] = p, true
+		p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
+		posts[p.opening.Salt], needed[p.copy.path] = p, true
 		if p.parts() == 1 {
 			continue
 		}
@@ -251,15 +212,8 @@ func (c *Client) restorePosts(saved []clientcore.Record) error {
 			o.adoptParts(posts)
 		}
 	}
-	if c.config.Dir == "" {
-		return nil
-	}
-	dir := filepath.Join(c.config.Dir, copiesDir)
-	copies, _ := os.ReadDir(dir) // with no directory there are none
-	for _, entry := range copies {
-		if path := filepath.Join(dir, entry.Name()); !needed[path] {
-			_ = os.Remove(path) // which only saves room
-		}
+	if c.config.Dir != "" {
+		sweepCopies(c.config.Dir, needed)
 	}
 	return nil
 }

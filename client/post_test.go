@@ -134,10 +134,7 @@ func TestTwoCopiesOfASenderFinishOneFile(t *testing.T) {
 		w.awaitBytes(w.postFile(sender, mail.Envelope{}, content), 1)
 		w.check(errors.Join(sender.Close(), os.CopyFS(dirs[1], os.DirFS(dirs[0]))))
 		w.receiptOf(w.open(client.Config{Secret: alice(), Dir: dirs[0]}).Pending()[0])
-		_, err := w.open(client.Config{Secret: alice(), Dir: dirs[1]}).Pending()[0].Delivered(w.within(time.Minute))
-		if err != nil && !errors.Is(err, mail.ErrConflict) {
-			t.Error(err)
-		}
+		w.receiptOf(w.open(client.Config{Secret: alice(), Dir: dirs[1]}).Pending()[0])
 		w.expect(w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)), string(content))
 	})
 }

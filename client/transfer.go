@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
@@ -38,22 +37,28 @@ func (s *Sending) Progress() (delivered, size int64) {
 // startTransfer gives the file its stream until it ends. Its first part goes alone, so only that can move.
 func (p *post) startTransfer(o *outgoing) {
 	o.file, p.released = p, !p.c.config.Hold
+	o.stream.Reserve(p.first, p.last())
 	p.c.transfers.Go(func() {
 		if p.feed(o) && p.c.sync() == nil {
-			p.removeCopy()
+			p.copy.remove()
 		} else {
-			_ = p.content.(*os.File).Close()
+			p.copy.close()
 		}
 	})
 }
 
 func (p *post) resumeTransfer(o *outgoing) error {
-	info, err := os.Stat(p.path())
-	if err != nil || info.Size() != p.opening.Envelope.Size || o == nil {
-		return fmt.Errorf("%w: a file is being sent, and %s is not its copy", ErrDamaged, p.path())
+	if o == nil {
+		return fmt.Errorf("%w: a file is being sent, and has no stream", ErrDamaged)
 	}
-	if p.content, err = os.Open(p.path()); err != nil {
+	if err := p.copy.open(); err != nil {
 		return err
+	}
+	if !p.c.config.Hold {
+		if err := p.copy.check(p.opening.Envelope); err != nil && !errors.Is(err, ErrCopyLost) {
+			p.copy.close()
+			return err
+		}
 	}
 	p.delivered = p.queued(o) - len(o.queue)
 	p.delivered = max(p.delivered, 0) // earlier messages may be in the queue too
@@ -95,6 +100,10 @@ func (p *post) queueBurst(o *outgoing, from, to int) {
 	var err error
 	for index := from; index < to && err == nil; index++ {
 		d, unread := p.draft(index)
+		if errors.Is(unread, ErrCopyLost) {
+			err = unread
+			break
+		}
 		if unread != nil {
 			c.halt(fmt.Errorf("reading the copy of a file that is being sent: %w", unread))
 			return

@@ -101,6 +101,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Two applications from the guide alone](from-the-guide.md)
 - [The speed of each interface](interfaces.md)
 - [Envelopes, whole files and answers](files.md)
+- [One rule for saved files](saved-files.md)
 - [Clients on slow lines, and behind firewalls](slow-lines.md)
 - [The map](map.md)
 - [Rare cases for operators](operating-notes.md)

@@ -85,7 +85,8 @@ type Refused struct {
 	Reason error
 }
 
-// Abandoned says that a stream can never go on. Its messages are forgotten, but for the last Moved, which go on under a new name.
+// Abandoned says that a stream's messages can get no receipt. They are forgotten, but for the last Moved. Those go on:
+// under a new name, or in their places if they are a restored file's.
 type Abandoned struct {
 	Stream *Stream
 	Reason error

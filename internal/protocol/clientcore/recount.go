@@ -59,9 +59,11 @@ func (s *Stream) recounted(v *verified) {
 		arrived++
 	}
 	if arrived > 0 {
-		s.delivered = positions[arrived-1]
-		s.drop(arrived)
+		s.goOnAfter(arrived)
 		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:]})
+	}
+	if len(s.queue) == 0 && s.midFile() {
+		return
 	}
 	// A restored message cannot be written again. Nor can it be called lost, since the client that saved it may have moved it.
 	if len(s.queue) == 0 || slices.ContainsFunc(s.queue, func(q queued) bool { return q.rewrite == nil }) {

@@ -372,7 +372,7 @@ func (k *courier) choose() {
 		case err == nil:
 			k.setRoute(nearest)
 		case errors.Is(err, errNoMember) && k.doubted && k.agreed(mail.ErrConflict) >= k.m.section.witnesses():
-			k.abandon(k.conflict()) // any one of them could have given the recount
+			k.leaveUncounted() // any one of them could have given the recount
 		case errors.Is(err, errNoMember) && len(k.passed) > 0:
 			k.passed = nil // all have had a turn
 		default:
@@ -526,7 +526,8 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 		if box == mail.Outbox && !answer.Attestation.Kept {
 			k.m.section.served(r.member, took)
 		}
-		if box == mail.Outbox && k.doubted && !k.signed(answer.Attestation.Position) {
+		behind := k.doubted || k.passable(number) > 0
+		if box == mail.Outbox && behind && !k.signed(answer.Attestation.Position) {
 			then(nil) // it is the receipt that will tell
 			return
 		}

@@ -44,6 +44,7 @@ type Stream struct {
 	courier   *courier // the sending policy's state; nil while the stream is idle
 
 	base         uint64  // how many messages the identity's records had for the recipient before these
+	file         span    // the parts of the latest file
 	before, next *Stream // its neighbours among those, while the earlier of the two awaits a receipt
 	ordering
 }
@@ -251,7 +252,7 @@ func (s *Stream) record(v *verified) bool {
 	if !s.signed(a.Position) {
 		if v.recount != nil {
 			s.recounted(v)
-		} else {
+		} else if v.box == mail.Outbox || !s.passParts(number) {
 			s.doubt()
 		}
 		return false

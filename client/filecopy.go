@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// copiesDir has, by salt, the content of each letter of several parts that has not ended.
+	copiesDir = "sending"
+	// unfinishedCopy ends the name of a copy that is being written. So a backup has a copy whole, or not at all.
+	unfinishedCopy = ".new"
+	maxFileParts   = mail.MaxFile/mail.PartSize + 1
+)
+
+// ErrCopyLost ends a file whose copy is not in the client's directory. The user has deleted the copy, or the directory
+// is a backup during which the file was saved or ended. The file arrives only if the original directory has sent it.
+var ErrCopyLost error = copyLost{}
+
+type copyLost struct{}
+
+func (copyLost) Error() string { return "the client's directory no longer has the file's content" }
+
+// Unwrap makes it a conflict too, which applications already take as "may have arrived".
+func (copyLost) Unwrap() error { return mail.ErrConflict }
+
+// fileCopy is the client's own copy of a letter's content.
+type fileCopy struct {
+	path    string        // is empty if the client has no directory
+	content io.ReaderAt   // nil if the copy is lost
+	sums    []quorum.Hash // of the parts, if there are several
+}
+
+func copyPath(dir string, salt uint64) string {
+	if dir == "" {
+		return ""
+	}
+	return filepath.Join(dir, copiesDir, fmt.Sprintf("%016x", salt))
+}
+
+// write reads the content: into memory if it has one part, and else into a file. It stops beyond mail.MaxFile.
+func (f *fileCopy) write(content io.Reader) (size int64, err error) {
+	start, err := io.ReadAll(io.LimitReader(content, mail.MaxSingle+1))
+	if err != nil || len(start) <= mail.MaxSingle {
+		f.content = bytes.NewReader(start)
+		return int64(len(start)), err
+	}
+	file, err := f.create()
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotSaved, err)
+	}
+	f.content = file
+	size, err = f.sum(io.TeeReader(io.MultiReader(bytes.NewReader(start), content), file))
+	if err == nil && f.path != "" {
+		dir := filepath.Dir(f.path)
+		err = errors.Join(file.Sync(), os.Rename(file.Name(), f.path), syncDir(dir), syncDir(filepath.Dir(dir)))
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotSaved, err)
+	}
+	return size, nil
+}
+
+func (f *fileCopy) create() (*os.File, error) {
+	if f.path == "" {
+		return namelessFile("")
+	}
+	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(f.path+unfinishedCopy, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// sum notes the hash of each part of a content. It stops beyond mail.MaxFile.
+func (f *fileCopy) sum(content io.Reader) (size int64, err error) {
+	var part bytes.Buffer
+	for size <= mail.MaxFile {
+		part.Reset()
+		n, err := part.ReadFrom(io.LimitReader(content, mail.PartSize))
+		if n > 0 {
+			f.sums, size = append(f.sums, sha256.Sum256(part.Bytes())), size+n
+		}
+		if err != nil || n < mail.PartSize {
+			return size, err
+		}
+	}
+	return size, nil
+}
+
+// open finds the copy that an earlier client has written, unless that is lost.
+func (f *fileCopy) open() error {
+	file, err := os.Open(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		f.content = file
+	}
+	return err
+}
+
+// part returns a part, if that is as it was written.
+func (f *fileCopy) part(e *mail.Envelope, index int) (mail.Part, error) {
+	if f.content == nil {
+		return mail.Part{}, ErrCopyLost
+	}
+	offset, size := e.Extent(index)
+	data := make([]byte, size)
+	n, err := f.content.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return mail.Part{}, err
+	}
+	sound := e.Parts() == 1 || index < len(f.sums) && f.sums[index] == sha256.Sum256(data[:n])
+	if n < size || !sound {
+		const text = "%w: %s is no longer the content of %q, which is being sent; " +
+			"copy that content there again, or delete the copy to give the file up"
+		return mail.Part{}, fmt.Errorf(text, ErrDamaged, f.path, e.Name)
+	}
+	return mail.Part{Envelope: *e, Index: index, Bytes: data}, nil
+}
+
+// check reads all parts.
+func (f *fileCopy) check(e *mail.Envelope) (err error) {
+	for index := 0; index < e.Parts() && err == nil; index++ {
+		_, err = f.part(e, index)
+	}
+	return err
+}
+
+func (f *fileCopy) close() {
+	if file, ok := f.content.(*os.File); ok {
+		_ = file.Close() // it is synced, or not needed
+	}
+}
+
+// remove frees the content's file, if it has one. A copy that is left is removed at the next Open.
+func (f *fileCopy) remove() {
+	f.close()
+	if _, ok := f.content.(*os.File); ok && f.path != "" {
+		_, _ = os.Remove(f.path), os.Remove(f.path+unfinishedCopy)
+	}
+}
+
+// sweepCopies removes a directory's copies but for those at some paths.
+func sweepCopies(dir string, needed map[string]bool) {
+	dir = filepath.Join(dir, copiesDir)
+	copies, _ := os.ReadDir(dir) // with no directory there are none
+	for _, entry := range copies {
+		if path := filepath.Join(dir, entry.Name()); !needed[path] {
+			_ = os.Remove(path) // which only saves room
+		}
+	}
+}
+
+// Intact checks the client's copy of a file that is held, and fails with ErrDamaged or ErrCopyLost. It returns nil for
+// any other message. With Config.Hold, Open leaves this check to the application, which can withdraw the file.
+func (s *Sending) Intact() error {
+	if s.post == nil || s.post.parts() == 1 {
+		return nil
+	}
+	return s.post.copy.check(s.post.opening.Envelope)
+}
