@@ -85,6 +85,26 @@ describe("in Chromium, on 50 real nodes", () => {
     assert.deepEqual(letters.map(({ text, size }) => text ?? size), ["kept", 300_000]);
   });
 
+  test("a page's store outlasts a connection that the browser closes, or refuses", async () => {
+    const entryPoints = ["../clients/typescript/src/index.ts"];
+    const bundle = await build({ entryPoints, bundle: true, globalName: "lanternet", write: false });
+    const page = await browser.newPage();
+    await page.goto(elsewhere.url());
+    await page.addScriptTag({ content: bundle.outputFiles[0].text });
+    const names = await page.evaluate(async () => {
+      const [store, open] = [lanternet.browserStore("closed"), indexedDB.open.bind(indexedDB)];
+      let request;
+      indexedDB.open = () => open("refused", 0);
+      await store.put("refused", Uint8Array.of(0)).catch(() => {});
+      indexedDB.open = (...args) => (request = open(...args));
+      await store.put("first", Uint8Array.of(1));
+      request.result.close();
+      await Promise.all([store.put("second", Uint8Array.of(2)), store.put("third", Uint8Array.of(3))]);
+      return [...(await store.load()).keys()];
+    });
+    assert.deepEqual(names, ["first", "second", "third"]);
+  });
+
   test("another site cannot stop a node, or read the map", async () => {
     await elsewhere.evaluate((url) => fetch(`${url}/kill`, { method: "POST", mode: "no-cors", body: "[7]" }), local.up.map);
     await assert.rejects(elsewhere.evaluate((url) => fetch(`${url}/look`, { method: "POST", body: "{}" }), local.up.map));

@@ -2,6 +2,7 @@
 // While a migration is under way, a second line holds its changes. Writing that line commits the migration.
 
 import { hex } from "@scure/base";
+import { migrateFiles } from "./savedfile.js";
 import type { Store } from "./store.js";
 import { must, utf8 } from "./wire.js";
 
@@ -16,6 +17,7 @@ const migrations: Migration[] = [
   () => {}, // format 3 adds the device's key, which a client of format 2 would ignore, and acknowledge for all devices
   () => {}, // the next adds files, which an earlier client would never finish
   () => {}, // from format 5 on, a record may hold several messages
+  migrateFiles, // format 6 adds the hashes of a file's pieces
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

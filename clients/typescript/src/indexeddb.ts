@@ -9,10 +9,21 @@ type Table = "records" | "bulk";
 export function browserStore(name: string): Store {
   let database: Promise<IDBDatabase> | undefined;
 
+  /** A browser may close a connection at any time, or refuse one. So one that gives no transaction is replaced. */
+  async function begin(table: Table, durability?: IDBTransactionDurability): Promise<IDBTransaction> {
+    const connection = () => (database ??= open(`lanternet/${name}`));
+    const mode = durability ? "readwrite" : "readonly";
+    const on = (opened: IDBDatabase) => opened.transaction(table, mode, { durability });
+    const tried = connection();
+    return tried.then(on).catch(() => {
+      if (database === tried) database = undefined;
+      return connection().then(on);
+    });
+  }
+
   /** Returns what `ask` does, once its transaction is complete. */
   async function transact<T>(table: Table, ask: (store: IDBObjectStore) => T, durability?: IDBTransactionDurability) {
-    const opened = await (database ??= open(`lanternet/${name}`));
-    const transaction = opened.transaction(table, durability ? "readwrite" : "readonly", { durability });
+    const transaction = await begin(table, durability);
     const asked = ask(transaction.objectStore(table));
     return new Promise<T>((resolve, reject) => {
       transaction.addEventListener("complete", () => resolve(asked));

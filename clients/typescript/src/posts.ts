@@ -1,17 +1,24 @@
 import type { Bulk } from "./bulk.js";
 import { Envelope, maxFile, partsOf, plaintextOf } from "./envelope.js";
 import type { Identity } from "./identity.js";
-import { type Delivery, newSalt, NotSavedError, type Outbox, type SendOptions } from "./outbox.js";
+import { type Delivery, newSalt, type Outbox, type SendOptions } from "./outbox.js";
 import { addressOf } from "./prefix.js";
+import { NotSavedError } from "./saved.js";
+import type { SavedFile } from "./savedfile.js";
 import type { Section } from "./section.js";
-import { recordsOf } from "./store.js";
-import { SavedFile, Transfer } from "./transfer.js";
-import { decode, encode, type Hex, must } from "./wire.js";
+import { Transfer } from "./transfer.js";
+import { encode, type Hex, must } from "./wire.js";
 
 /** Hands letters to the outboxes, each recipient's in the order of the calls. A file holds up those after it. */
 export class Posts {
   /** By recipient's key: what the next letter waits for. */
   private readonly busy = new Map<Hex, Promise<unknown>>();
+  /** The outcomes of the files that have not ended. */
+  private readonly files = new Set<Promise<unknown>>();
+  /** The recipients whose file is left to the store's next client. A letter that was saved now would overtake it. */
+  private readonly left = new Set<Hex>();
+  /** What fails each `flush` that is under way. */
+  private readonly flushes = new Set<(error: unknown) => void>();
 
   constructor(
     private readonly around: Section["around"], private readonly identity: Identity, private readonly bulk: Bulk,
@@ -19,20 +26,25 @@ export class Posts {
   ) {}
 
   /** Goes on with the files in the store. Their outboxes must not have been flushed yet. */
-  async resume(records: Map<string, Uint8Array>, restored: Map<Hex, Outbox>): Promise<Promise<Delivery | undefined>[]> {
-    const { around, bulk } = this;
-    const files = recordsOf(records, "file").map((record) => new Transfer(around, bulk, decode(SavedFile, record)));
-    for (const piece of await bulk.names())
-      if (!files.some(({ name }) => piece.startsWith(name))) await bulk.delete(piece);
+  resume(files: SavedFile[], restored: Map<Hex, Outbox>): Promise<Delivery | undefined>[] {
     return files.map((file) => {
-      const { to } = file.saved;
-      return this.holdUp(to, file.resume(restored.get(addressOf(to)), () => this.outboxTo(to)));
+      const { to, first } = file;
+      const outbox = first ? restored.get(addressOf(to))!.holding(first)! : this.outboxTo(to);
+      return this.track(to, this.transfer(file, (transfer) => transfer.resume(outbox)));
     });
   }
 
-  /** Resolves once every letter so far is in its outbox, and every file has ended. */
-  async flush(): Promise<void> {
+  /** Resolves once every letter so far is in its outbox, and every file has ended or is left to the next client. */
+  async idle(): Promise<void> {
     await Promise.all(this.busy.values());
+  }
+
+  /** Is `idle`, but rejects if a file gets no receipt, or the store holds one up. */
+  flush(): Promise<unknown> {
+    return new Promise((resolve, reject) => {
+      this.flushes.add(reject);
+      void Promise.all([this.idle(), ...this.files]).then(resolve, reject).finally(() => this.flushes.delete(reject));
+    });
   }
 
   send(to: Hex, data: Uint8Array, options: SendOptions): Promise<Delivery> {
@@ -45,8 +57,9 @@ export class Posts {
     const salt = newSalt();
     const seed = options.raw ? undefined : this.identity.postSeed(this.around.network.id, addressOf(to), salt);
     if (partsOf(envelope) > 1) {
-      const file = new Transfer(this.around, this.bulk, { to, envelope, salt, seed, first: undefined, settled: false });
-      return this.holdUp(to, this.inTurn(to, () => file.start(content, () => this.outboxTo(to), options)));
+      const file = { to, envelope, salt, seed, first: undefined, sums: [] };
+      const start = (transfer: Transfer) => transfer.start(content, () => this.outboxTo(to), options);
+      return this.track(to, this.inTurn(to, () => this.transfer(file, start)));
     }
     let data: Uint8Array | undefined;
     const read = this.holdUp(to, content.arrayBuffer().then((buffer) => (data = new Uint8Array(buffer))));
@@ -57,9 +70,25 @@ export class Posts {
     });
   }
 
+  private transfer<T>(file: SavedFile, run: (transfer: Transfer) => Promise<T>): Promise<T> {
+    const transfer = new Transfer(this.around, this.bulk, file, (cause) => {
+      this.around.onTrouble(cause);
+      const stalled = new Error(`a saved file will go on once its store works again: ${cause}`, { cause });
+      for (const reject of this.flushes) reject(stalled);
+    });
+    return run(transfer).finally(() => transfer.unfinished && this.left.add(file.to));
+  }
+
+  /** Has later letters, and `flush`, wait for a file. */
+  private track<T>(to: Hex, outcome: Promise<T>): Promise<T> {
+    this.files.add(outcome);
+    return this.holdUp(to, outcome.finally(() => this.files.delete(outcome)));
+  }
+
   /** Starts a letter once nothing holds it up. Reactions to one promise run in order, so calls keep theirs. */
   private inTurn(to: Hex, start: () => Promise<Delivery>): Promise<Delivery> {
-    return this.busy.get(to)?.then(start) ?? start();
+    const guarded = () => (this.left.has(to) ? Promise.reject(new NotSavedError(this.around.closed.reason)) : start());
+    return this.busy.get(to)?.then(guarded) ?? guarded();
   }
 
   /** Has later letters wait until some work has ended, well or not. */

@@ -1,111 +1,132 @@
 // Sending a file: docs/api.md, section 7.
 
-import { type Bulk, deletePieces } from "./bulk.js";
-import { Envelope, extentOf, partSize, partsOf, plaintextOf } from "./envelope.js";
-import { Place } from "./mail.js";
-import { type Delivery, NotSavedError, type Outbox, type SendOptions } from "./outbox.js";
+import { deletePieces, type Bulk } from "./bulk.js";
+import { extentOf, partsOf, plaintextOf } from "./envelope.js";
+import type { Place } from "./mail.js";
+import type { Delivery, Outbox, SendOptions } from "./outbox.js";
 import { maxParts, Pace } from "./pace.js";
+import { backOff } from "./patience.js";
+import { insist, NotSavedError, putNew } from "./saved.js";
+import { FileCopy, fileName, pieceSize, SavedFile } from "./savedfile.js";
 import type { Section } from "./section.js";
-import { bool, type Decoded, encode, Hash, optional, struct, uint } from "./wire.js";
-
-/** The store keeps a file's content in pieces of as many parts as a burst may have. */
-const pieceSize = maxParts * partSize;
-
-/** A file that has not ended. Its first part follows `first`, and is known to be delivered once it is `settled`. */
-export const SavedFile = struct({
-  to: Hash, envelope: Envelope, salt: uint, seed: optional(Hash), first: optional(Place), settled: bool,
-});
-export type SavedFile = Decoded<typeof SavedFile>;
+import { encode } from "./wire.js";
 
 /**
  * Signs a file's parts a few at a time, as earlier ones are delivered. They follow each other in one stream, so the
  * receipt of the last proves all. That may be a restored stream: every copy of the store signs the same bytes.
+ *
+ * The file is saved once its record is. From then on it outlasts the client, and any failure of the store.
  */
 export class Transfer {
-  /** Of its record. The names of its pieces start with it. */
-  readonly name: string;
-  private piece?: { number: number; data: Uint8Array };
+  private readonly copy: FileCopy;
+  private state: "unsaved" | "saved" | "ended" = "unsaved";
 
-  constructor(private readonly around: Section["around"], private readonly bulk: Bulk, readonly saved: SavedFile) {
-    this.name = `file-${saved.salt.toString(16).padStart(16, "0")}`;
+  /** `stalled` hears of each failure of the store after which the transfer tries again. */
+  constructor(
+    private readonly around: Section["around"], private readonly bulk: Bulk, private readonly saved: SavedFile,
+    private readonly stalled: (error: unknown) => void,
+  ) {
+    this.copy = new FileCopy(bulk, saved);
+  }
+
+  /** Whether the store's next client may find the file. No later letter to its recipient may be saved meanwhile. */
+  get unfinished(): boolean {
+    return this.state !== "ended";
   }
 
   /** Saves the content, and sends it. */
-  async start(content: Blob, outbox: () => Outbox, options: SendOptions): Promise<Delivery> {
-    try {
-      for (let start = 0; start < content.size; start += pieceSize) {
-        const piece = new Uint8Array(await content.slice(start, start + pieceSize).arrayBuffer());
-        await this.bulk.put(`${this.name}-${start / pieceSize}`, piece, true);
-      }
-      await this.save();
-    } catch (cause) {
-      await this.forget();
-      throw new NotSavedError(cause);
+  start(content: Blob, outbox: () => Outbox, options: SendOptions): Promise<Delivery> {
+    const copied = this.copy.write(content).catch((cause) => Promise.reject(new NotSavedError(cause)));
+    return this.ending(copied.then(() => this.sendIn(outbox(), options)));
+  }
+
+  /** Goes on with a file of an earlier client. It resolves without a receipt if that one has had it. */
+  resume(outbox: Outbox): Promise<Delivery | undefined> {
+    this.state = "saved";
+    if (!this.saved.first) return this.ending(this.sendIn(outbox));
+    outbox.reserve(this.saved);
+    return this.ending(outbox.awaitParts().then((last) => this.sendRest(outbox, last)));
+  }
+
+  private async ending<T>(outcome: Promise<T>): Promise<T> {
+    const { closed, onTrouble, store } = this.around;
+    const ended = await outcome.then(() => true, (error) => !closed.aborted || error instanceof NotSavedError);
+    if (ended) {
+      const name = fileName(this.saved);
+      this.state = "ended";
+      await store.delete(name).then(() => deletePieces(this.bulk, name)).catch(onTrouble);
     }
-    if (options.onSaved) queueMicrotask(options.onSaved);
-    return this.ending(this.sendFrom(0, outbox(), options));
+    return outcome;
   }
 
-  /** Goes on with a file of an earlier client. It resolves without a receipt if that one had signed the last part. */
-  resume(restored: Outbox | undefined, fresh: () => Outbox): Promise<Delivery | undefined> {
-    const { first, settled, envelope } = this.saved;
-    const signed = first && restored ? restored.signedAfter(first) : 0;
-    if (signed === 0 && settled) return this.ending(Promise.reject(new Error("a file's stream has been given up")));
-    if (!restored || signed === 0) return this.ending(this.sendFrom(0, fresh()));
-    restored.unfinished = true;
-    // A failure may be that of an earlier stream, which leaves this one as it was.
-    const failed = () => this.around.closed.aborted || restored.signedAfter(first!) !== signed;
-    const flushed = restored.flush().catch((error) => failed() && Promise.reject(error));
-    const rest = () => (signed < partsOf(envelope) ? this.sendFrom(signed, restored) : undefined);
-    return this.ending(flushed.then(rest)).finally(() => (restored.unfinished = false));
+  /** Gives the file the outbox's next place. Its first part goes alone, so only that can move. */
+  private async sendIn(outbox: Outbox, told: SendOptions = {}): Promise<Delivery> {
+    const { around, saved } = this;
+    const { to, salt, seed } = saved;
+    const placed = async (first: Place) => {
+      const put = this.state === "unsaved" ? putNew : insist;
+      await put(around, around.store, fileName(saved), encode(SavedFile, { ...saved, first }));
+      if (this.state === "unsaved" && told.onSaved) queueMicrotask(told.onSaved);
+      [saved.first, this.state] = [first, "saved"];
+      outbox.reserve(saved);
+    };
+    await this.retry(async () => outbox.send(to, await this.plaintext(0), {}, { salt, seed, placed }));
+    return (await this.sendRest(outbox, undefined, told))!;
   }
 
-  private ending<T>(outcome: Promise<T>): Promise<T> {
-    return outcome.finally(() => (this.around.closed.aborted ? undefined : this.forget().catch(this.around.onTrouble)));
-  }
-
-  private save(): Promise<void> {
-    return this.around.store.put(this.name, encode(SavedFile, this.saved));
-  }
-
-  private async forget(): Promise<void> {
-    await this.around.store.delete(this.name);
-    await deletePieces(this.bulk, this.name);
-  }
-
-  private async sendFrom(from: number, outbox: Outbox, told: SendOptions = {}): Promise<Delivery> {
-    const { onAccepted, onProgress } = told;
-    const { saved } = this;
-    const { to, envelope, salt, seed } = saved;
-    const placed = (first: Place) => ((saved.first = first), this.save());
-    if (from === 0) await outbox.send(to, await this.plaintext(0), {}, { salt, seed, placed });
-    saved.settled = true;
-    await this.save();
-    const first = saved.first!;
+  /** Sends the parts that the outbox has not signed. `last` is the Delivery of the part before them. */
+  private async sendRest(outbox: Outbox, last?: Delivery, told: SendOptions = {}): Promise<Delivery | undefined> {
+    const { envelope, salt, seed, first } = this.saved;
     const pace = new Pace();
-    for (let index = Math.max(from, 1); ; ) {
-      const texts: Uint8Array[] = [];
-      const count = Math.min(pace.window, partsOf(envelope) - index);
-      while (texts.length < count) texts.push(await this.plaintext(index + texts.length));
-      let since = 0;
-      const onSaved = () => void (since = performance.now());
-      const deliveries = await Promise.all(texts.map((text) => {
-        const options = index === partsOf(envelope) - 1 ? { onAccepted } : { onSaved };
-        return outbox.send(to, text, options, { salt, seed, follows: { first, index: index++ } });
-      }));
-      const [, delivered] = extentOf(envelope, index - 1);
-      if (onProgress) queueMicrotask(() => onProgress(delivered));
-      const opening = { after: first.position, seed, salt };
-      if (index === partsOf(envelope)) return { ...deliveries.at(-1)!, envelope, opening };
-      pace.burstTook(performance.now() - since);
+    const delivered = () => (last ? last.receipt.message.number - first!.position.number : outbox.signedAfter(first!));
+    while (delivered() < partsOf(envelope)) last = await this.retry(() => this.burst(outbox, pace, told));
+    return last && { ...last, envelope, opening: { after: first!.position, seed, salt } };
+  }
+
+  /** Sends the next few parts. It settles only once all of them have. */
+  private async burst(outbox: Outbox, pace: Pace, { onAccepted, onProgress }: SendOptions): Promise<Delivery> {
+    const { to, envelope, salt, seed } = this.saved;
+    const first = this.saved.first!;
+    const from = outbox.signedAfter(first);
+    const end = Math.min(from + pace.window, partsOf(envelope));
+    const texts: Uint8Array[] = [];
+    while (from + texts.length < end) texts.push(await this.plaintext(from + texts.length));
+    let since = 0;
+    const onSaved = () => void (since = performance.now());
+    const parts = texts.map((text, at) => {
+      const options = from + at === partsOf(envelope) - 1 ? { onAccepted } : { onSaved };
+      return outbox.send(to, text, options, { salt, seed, follows: { first, index: from + at } });
+    });
+    // The first failure is the cause of the others.
+    for (const part of await Promise.allSettled(parts)) if (part.status === "rejected") throw part.reason;
+    if (onProgress) queueMicrotask(() => onProgress(extentOf(envelope, end - 1)[1]));
+    pace.burstTook(performance.now() - since);
+    return parts.at(-1)!;
+  }
+
+  /** Repeats a step for as long as the store fails it, if the file is saved. */
+  private async retry(step: () => Promise<Delivery>): Promise<Delivery> {
+    const { closed } = this.around;
+    for (let failures = 0; ; failures++) {
+      try {
+        return await step();
+      } catch (error) {
+        if (this.state === "unsaved" || !(error instanceof NotSavedError)) throw error;
+        closed.throwIfAborted();
+        this.stalled(error.cause);
+        await backOff(failures, closed);
+      }
     }
   }
 
   private async plaintext(index: number): Promise<Uint8Array> {
     const { envelope } = this.saved;
     const number = Math.floor(index / maxParts);
-    if (this.piece?.number !== number) this.piece = { number, data: await this.bulk.get(`${this.name}-${number}`) };
+    const piece = await this.copy.read(number).catch((cause) => Promise.reject(new NotSavedError(cause)));
+    if (!piece) {
+      throw new Error("the store no longer has the file's content, so it arrives only if another copy has sent it");
+    }
     const [start, end] = extentOf(envelope, index).map((offset) => offset - number * pieceSize);
-    return plaintextOf({ envelope, index, data: this.piece.data.subarray(start, end) });
+    return plaintextOf({ envelope, index, data: piece.subarray(start, end) });
   }
 }

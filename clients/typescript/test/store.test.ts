@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdir, mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -68,4 +68,13 @@ test("a directory refuses a record that is not as it was written", async (t) => 
     await writeFile(join(directory, "cursor"), damaged);
     await assert.rejects(store.load(), /damaged/);
   }
+});
+
+test("a directory may be the top of a volume", async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "lanternet-"));
+  t.after(() => rm(directory, { recursive: true }));
+  for (const name of ["lost+found", "snapshots"]) await mkdir(join(directory, name));
+  const store = directoryStore(directory);
+  await store.put("cursor", Uint8Array.of(3));
+  assert.deepEqual([...(await store.load()).keys()], ["cursor"]);
 });
