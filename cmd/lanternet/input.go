@@ -29,6 +29,7 @@ func refuseFileNames(to string, words []string) error {
 
 // lineInput reads the messages of `send --lines`: the lines of a text, but for the blank ones.
 type lineInput struct {
+	end    inputEnd
 	mutex  sync.Mutex
 	blanks []int // for each blank line, how many messages came before it
 }
@@ -59,7 +60,13 @@ func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
 	lines := bufio.NewScanner(text)
 	lines.Buffer(nil, mail.MaxPayload+len("\r\n"))
 	// A scanner takes a failure for the end, and would give half a line as the last.
-	lines.Split(func(data []byte, ended bool) (int, []byte, error) { return scanLine(data, ended && lines.Err() == nil) })
+	lines.Split(func(data []byte, ended bool) (int, []byte, error) {
+		advance, line, err := scanLine(data, ended && lines.Err() == nil)
+		if advance > 0 && data[advance-1] != '\n' {
+			err = in.end.confirm()
+		}
+		return advance, line, err
+	})
 	for messages := 0; lines.Scan(); {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			in.skip(messages)

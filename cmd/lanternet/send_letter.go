@@ -97,9 +97,9 @@ func (l *letterFlags) envelopeNow() mail.Envelope {
 	return e
 }
 
-func (l *letterFlags) content(payload []byte) io.Reader {
-	if l.file != nil {
-		return l.file
+func (s *sendRun) content(ctx context.Context, payload []byte) io.Reader {
+	if s.file != nil {
+		return s.input.end.guard(ctx, s.file)
 	}
 	return bytes.NewReader(payload)
 }
