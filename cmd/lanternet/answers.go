@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -35,17 +37,13 @@ func (k keptAnswers) dir(id quorum.Hash, confirmation bool) string {
 }
 
 func (k keptAnswers) want(id quorum.Hash, confirmation bool) error {
-	return os.MkdirAll(k.dir(id, confirmation), 0o700)
+	return rawio.MakeDir(k.dir(id, confirmation), 0o700)
 }
 
 // wantAll has all of a recipient's answers kept, until done is called.
 func (k keptAnswers) wantAll(from client.Identity) (done func(), err error) {
-	dir := filepath.Join(string(k), from.String())
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	own, err := os.MkdirTemp(dir, "")
-	return func() { _ = os.Remove(own) }, err // one that is left only takes room
+	own := filepath.Join(string(k), from.String(), rand.Text())
+	return func() { _ = os.Remove(own) }, rawio.MakeDir(own, 0o700) // one that is left only takes room
 }
 
 // forget frees the room of an answer that has been shown.

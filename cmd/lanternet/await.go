@@ -104,7 +104,7 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 		err = w.confirmed(letter.Confirmation)
 	default:
 		w.readAs(w.home, w.as)
-		err = w.show(&letter)
+		_, err = w.show(&letter)
 	}
 	if err == nil {
 		kept.forget(w.id, confirmation)

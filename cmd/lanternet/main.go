@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,8 +108,9 @@ func (a *app) print(value any, text func(w io.Writer)) error {
 	if a.json {
 		return json.NewEncoder(a.stdout).Encode(value)
 	}
-	text(a.stdout)
-	return nil
+	out := bufio.NewWriter(a.stdout) // which keeps the first error
+	text(out)
+	return out.Flush()
 }
 
 // progress tells a waiting person what is going on.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -38,26 +39,47 @@ func safeName(name string) (stem, extension string) {
 
 // saveFile syncs a letter's content into a directory, whole or not at all, and returns its path. It replaces no file:
 // a name that other content has is told apart by the letter's ID. So a letter that comes again makes no second file.
+// Several commands may save one letter at once.
 func saveFile(dir, name string, id quorum.Hash, content io.Reader) (path string, err error) {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	if err := rawio.MakeDir(dir, 0o777); err != nil {
 		return "", err
 	}
-	draft := filepath.Join(dir, fmt.Sprintf(".lanternet-%.16s", id))
-	_ = os.Remove(draft) // one that a kill has left may be linked to a finished file, so it is not written again
+	prefix := fmt.Sprintf(".lanternet-%.32s-", id)
+	draft := filepath.Join(dir, prefix+rand.Text())
 	sum, err := writeDraft(draft, content)
 	defer os.Remove(draft)
 	if err != nil {
 		return "", err
 	}
+	if path, err = publishFile(draft, name, id, sum); err != nil {
+		return "", err
+	}
+	// The letter's other drafts were left by a kill, or else their writers will find the file.
+	others, _ := fs.Glob(os.DirFS(dir), prefix+"*")
+	for _, other := range others {
+		_ = os.Remove(filepath.Join(dir, other)) // one that is left only takes room
+	}
+	return path, rawio.SyncDir(dir)
+}
+
+// publishFile gives a draft the first name that is free, or finds its content under an earlier one.
+// A sender can work out any of these names and take it beforehand, so they have no end.
+func publishFile(draft, name string, id quorum.Hash, sum []byte) (path string, err error) {
 	stem, extension := safeName(name)
-	for _, suffix := range []string{"", fmt.Sprintf("-%.8s", id), "-" + id.String()} {
-		path = filepath.Join(dir, stem+suffix+extension)
+	for n, suffix := 1, ""; ; n++ {
+		path = filepath.Join(filepath.Dir(draft), stem+suffix+extension)
 		err = rawio.Publish(draft, path)
-		if err == nil || errors.Is(err, fs.ErrExist) && hasSum(path, sum) {
-			return path, errors.Join(rawio.SyncDir(dir), rawio.SyncDir(filepath.Dir(filepath.Clean(dir))))
+		if err == nil || hasSum(path, sum) {
+			return path, nil
+		}
+		if _, free := os.Lstat(path); free != nil {
+			return "", err
+		}
+		suffix = fmt.Sprintf("-%.8s", id)
+		if n > 1 {
+			suffix += fmt.Sprint("-", n)
 		}
 	}
-	return "", err
 }
 
 func writeDraft(path string, content io.Reader) (sum []byte, err error) {

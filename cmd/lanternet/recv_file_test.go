@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,5 +34,46 @@ func TestASendersNameLeavesNoDirectoryAndReplacesNoFile(t *testing.T) {
 	inside, _ := os.ReadDir(dir)
 	if outside, _ := os.ReadDir(outer); len(inside) != len(cases)+1 || len(outside) != 1 {
 		t.Errorf("the directory has %v, and its parent %v", inside, outside)
+	}
+}
+
+func TestASenderCannotTakeEveryNameOfAFile(t *testing.T) {
+	dir, id := t.TempDir(), quorum.Hash{1}
+	for taken := range 10 {
+		path, err := saveFile(dir, "a.txt", id, strings.NewReader("the letter"))
+		if saved, _ := os.ReadFile(path); string(saved) != "the letter" {
+			t.Fatalf("with %d of its names taken, it is saved as %q: %v", taken, path, err)
+		}
+		if err := os.WriteFile(path, fmt.Append(nil, "an earlier letter ", taken), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// The second command has written half of the letter when the first finishes.
+func TestTwoCommandsSaveOneFileAtOnce(t *testing.T) {
+	dir := t.TempDir()
+	begin := func() (finish func()) {
+		content, feed := io.Pipe()
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			path, err := saveFile(dir, "a.txt", quorum.Hash{1}, content)
+			if saved, _ := os.ReadFile(path); err != nil || string(saved) != "two halves" {
+				t.Errorf("%q has %q: %v", path, saved, err)
+			}
+		}()
+		io.WriteString(feed, "two ")
+		return func() {
+			io.WriteString(feed, "halves")
+			feed.Close()
+			<-done
+		}
+	}
+	finishFirst, finishSecond := begin(), begin()
+	finishFirst()
+	finishSecond()
+	if inside, _ := os.ReadDir(dir); len(inside) != 1 {
+		t.Errorf("the directory has %v", inside)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +19,7 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/protocol/ticket"
-	"github.com/lanternet/lanternet/internal/textfile"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -43,57 +42,8 @@ Make such a draft on a machine that you trust as you do the offline keys.`
 // defaultOverlap leaves time to gather signatures, and for the revision to reach every node.
 const defaultOverlap = 7 * 24 * time.Hour
 
-// draftFile is a revision on its way from one offline key to the next, with the network file that it is to follow.
-type draftFile struct {
-	Network  json.RawMessage `json:"network"`
-	Revision chain.Revision  `json:"revision"`
-}
-
-func readDraft(path string) (*chain.Network, *chain.Revision, error) {
-	var draft draftFile
-	file, err := textfile.Read(path)
-	if err == nil {
-		err = json.Unmarshal(file, &draft)
-	}
-	var network *chain.Network
-	if err == nil {
-		network, err = chain.ParseNetwork(draft.Network)
-	}
-	if err == nil && draft.Revision.Number != network.Latest().Number+1 {
-		err = fmt.Errorf("revision %d does not follow revision %d", draft.Revision.Number, network.Latest().Number)
-	}
-	if err == nil {
-		_, _, err = network.Lacking(&draft.Revision)
-	}
-	if err != nil {
-		return nil, nil, fail(exitInvalid, fmt.Errorf("%s: %w", path, err), "make a draft with `lanternet network revise`")
-	}
-	return network, &draft.Revision, nil
-}
-
-// saveDraft writes a draft, and says what is to be done with it next.
-func (a *app) saveDraft(path string, network *chain.Network, r *chain.Revision) error {
-	ofOld, ofNew, err := network.Lacking(r)
-	if err != nil {
-		return fail(exitUsage, err, "see `lanternet network revise --help`")
-	}
-	file, err := json.MarshalIndent(draftFile{network.File(), *r}, "", "  ")
-	if err == nil {
-		err = node.ReplaceFile(path, append(file, '\n'))
-	}
-	if err != nil {
-		return err
-	}
-	result := map[string]any{"file": path, "number": r.Number, "id": r.ID(network), "old_keys_missing": ofOld, "new_keys_missing": ofNew}
-	return a.print(result, func(w io.Writer) {
-		if ofOld+ofNew == 0 {
-			fmt.Fprintf(w, "revision %d is signed. Hand it to a node:\n  lanternet network publish %s\n", r.Number, path)
-			return
-		}
-		fmt.Fprintf(w, "revision %d needs %d more of the present offline keys, and %d of its own. On each one's machine, run:\n", r.Number, ofOld, ofNew)
-		fmt.Fprintf(w, "  lanternet network sign %s --key FILE\n", path)
-	})
-}
+// takeoverShare keeps the last seventh of an overlap for the new anchors to stamp the old ones' logs.
+const takeoverShare = 7
 
 func (a *app) networkKeygenCommand() *cobra.Command {
 	return &cobra.Command{
@@ -219,7 +169,8 @@ func (a *app) networkReviseCommand() *cobra.Command {
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 				return fail(exitUsage, fmt.Errorf("%s exists already", path), "delete it if it has been published, or if nobody will ever sign it")
 			}
-			r, now := &chain.Revision{Terms: *network.Latest()}, time.Now()
+			draft := &draftFile{Network: network.File(), Revision: chain.Revision{Terms: *network.Latest()}}
+			r, now := &draft.Revision, time.Now()
 			r.Number, r.Retires = r.Number+1, chain.Millis(now.Add(overlap))
 			if cmd.Flags().Changed("least-wire") {
 				r.LeastWire = leastWire
@@ -233,8 +184,16 @@ func (a *app) networkReviseCommand() *cobra.Command {
 			if err := a.seal(cmd.Context(), seals, network, &r.Terms); err != nil {
 				return err
 			}
-			describeRevision(a.stderr, network, r)
-			return a.saveDraft(path, network, r)
+			old := network.Latest()
+			renewal := r.SameAnchors(old) && slices.Equal(r.Admission, old.Admission)
+			switch {
+			case renewal && !cmd.Flags().Changed("overlap"):
+				r.Retires = timer.Later(r.Retires, old.Expires) // so it may take any time to sign
+			case !renewal && overlap > 0:
+				draft.PublishBy = r.Retires.Add(-overlap / takeoverShare)
+			}
+			describeRevision(a.stderr, network, draft)
+			return a.saveDraft(path, network, draft)
 		},
 	}
 	m.register(cmd)
@@ -249,10 +208,13 @@ func (a *app) networkReviseCommand() *cobra.Command {
 }
 
 // describeRevision shows all that a signature would stand for. The draft may have come from anyone, so its text is quoted.
-func describeRevision(w io.Writer, network *chain.Network, r *chain.Revision) {
-	old := network.Latest()
+func describeRevision(w io.Writer, network *chain.Network, draft *draftFile) {
+	old, r := network.Latest(), &draft.Revision
 	fmt.Fprintf(w, "revision %d of network %q (%v)\n", r.Number, network.Name, network.ID)
 	fmt.Fprintf(w, "  expires %s; earlier anchors count until %s\n", r.Expires.Format(time.RFC3339), r.Retires.Format(time.RFC3339))
+	if !draft.PublishBy.IsZero() {
+		fmt.Fprintf(w, "  it must be published by %s\n", draft.PublishBy.Format(time.RFC3339))
+	}
 	fmt.Fprintf(w, "  %d of these anchors make a checkpoint:\n", r.Threshold)
 	listChanges(w, old.Anchors, r.Anchors, func(a chain.Anchor) string { return fmt.Sprintf("%q", formatAnchor(a)) })
 	fmt.Fprintf(w, "  %d of these offline keys sign the next revision:\n", r.OfflineThreshold)
@@ -294,10 +256,11 @@ func (a *app) networkSignCommand() *cobra.Command {
 		Use: "sign DRAFT", Short: "Sign a revision with an offline key", Args: cobra.ExactArgs(1),
 		Long: "Show a draft revision, and add an offline key's signature to it. It needs no connection.",
 		RunE: func(_ *cobra.Command, args []string) error {
-			network, r, err := readDraft(args[0])
+			network, draft, err := readDraft(args[0])
 			if err != nil {
 				return err
 			}
+			r := &draft.Revision
 			secret, err := node.ReadKey(keyFile)
 			if err != nil {
 				return err
@@ -308,12 +271,12 @@ func (a *app) networkSignCommand() *cobra.Command {
 			if r.Expires.After(time.Now().Add(chain.RevisionLifetime + 24*time.Hour)) {
 				return fail(exitInvalid, errors.New("the draft would last for over a year"), "check this machine's clock")
 			}
-			describeRevision(a.stderr, network, r)
+			describeRevision(a.stderr, network, draft)
 			if err := a.agree(yes, fmt.Sprintf("Never sign another revision %d. Sign this one?", r.Number)); err != nil {
 				return err
 			}
 			r.Sign(network, secret)
-			return a.saveDraft(args[0], network, r)
+			return a.saveDraft(args[0], network, draft)
 		},
 	}
 	cmd.Flags().StringVar(&keyFile, "key", "", "the offline key's `file`")
@@ -342,10 +305,11 @@ func (a *app) networkPublishCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "publish DRAFT", Short: "Hand a signed revision to a node, which passes it on", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			network, r, err := readDraft(args[0])
+			network, draft, err := readDraft(args[0])
 			if err != nil {
 				return err
 			}
+			r := &draft.Revision
 			if network, err = network.Revise(r); err != nil {
 				return fail(exitInvalid, err, "add them with `lanternet network sign`")
 			}

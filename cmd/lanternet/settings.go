@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -109,20 +108,13 @@ func (s *settings) load() (node.Config, error) {
 	return config, err
 }
 
-// saveEndpoint keeps the flags that say where the node is. Without them its next start would guess, and behind NAT guess wrong.
-func (s *settings) saveEndpoint() error {
+// endpointFile returns the flags that say where the node is, or nil if none was given.
+// Without them its next start would guess, and behind NAT guess wrong.
+func (s *settings) endpointFile() ([]byte, error) {
 	if !s.flags.Changed("endpoint") && !s.flags.Changed("api-url") {
-		return nil
+		return nil, nil
 	}
-	file, err := toml.Marshal(map[string]string{"endpoint": s.endpoint, "api-url": s.apiURL})
-	if err != nil {
-		return err
-	}
-	path := node.Dir(s.dir).EndpointFile()
-	if saved, _ := os.ReadFile(path); bytes.Equal(saved, file) {
-		return nil // so that a node starts on a full disk
-	}
-	return node.ReplaceFile(path, file)
+	return toml.Marshal(map[string]string{"endpoint": s.endpoint, "api-url": s.apiURL})
 }
 
 func (s *settings) readFile(path string) error {

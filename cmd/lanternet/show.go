@@ -55,29 +55,26 @@ func isFile(letter *client.Letter) bool {
 	return (letter.Name != "" || letter.Parts() > 1) && !letter.Incomplete
 }
 
-func (d *display) show(letter *client.Letter) (err error) {
+func (d *display) show(letter *client.Letter) (_ shown, err error) {
 	result := letterResult{Event: gateway.EventOf(letter, time.Now())}
 	// What reads bare output cannot tell these from content that it should act on.
 	notice := result.Lapsed || letter.Incomplete || letter.Confirmation != nil
 	if d.bare && !notice {
 		_, err := io.Copy(d.h.stdout, letter.Content())
-		return err
+		return shown{output: d.h.stdout}, err
 	}
 	if isFile(letter) {
 		if result.File, err = saveFile(d.into, letter.Name, letter.ID(), letter.Content()); err != nil {
-			return fail(exitFailure, fmt.Errorf("a file cannot be saved: %w", err),
+			return shown{}, fail(exitFailure, fmt.Errorf("a file cannot be saved: %w", err),
 				"it stays in the mailbox; try another --into")
 		}
 	}
 	line := fmt.Sprintf("%s%s: %s\n", d.nameOf(letter.From), remarks(&result), summary(&result))
 	if d.bare {
 		_, err := io.WriteString(d.h.stderr, line)
-		return err
+		return shown{d.h.stderr, result.File}, err
 	}
-	// A letter is acknowledged next, so one that could not be written must be an error.
-	var failed error
-	err = d.h.print(result, func(w io.Writer) { _, failed = io.WriteString(w, line) })
-	return cmp.Or(err, failed)
+	return shown{d.h.stdout, result.File}, d.h.print(result, func(w io.Writer) { fmt.Fprint(w, line) })
 }
 
 func remarks(r *letterResult) (text string) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/stamplog"
 	"github.com/lanternet/lanternet/internal/textfile"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -162,7 +163,12 @@ func readReports(network *chain.Network, path string) (stamplog.Reports, error) 
 	if err := json.Unmarshal(text, &file); err != nil {
 		return nil, err
 	}
-	return stamplog.Decode(network, file.Reports)
+	reports, err := stamplog.Decode(network, file.Reports)
+	current := func(r call.LogReport) bool { return r.Revision >= network.Latest().Number }
+	if len(reports) > 0 && !slices.ContainsFunc(reports, current) {
+		return nil, fmt.Errorf("it was saved before revision %d, so it lacks the stamps since", network.Latest().Number)
+	}
+	return reports, err
 }
 
 func describeSeals(w io.Writer, heads []chain.LogHead) {

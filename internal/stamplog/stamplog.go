@@ -79,11 +79,12 @@ func Decode(n *chain.Network, encoded []byte) (reports Reports, err error) {
 
 // Heads returns what the next revision is to seal, and how many more anchors must report before that is every stamp.
 // A threshold of anchors has logged each stamp, so fewer than a threshold may be missing.
+// A report from before the latest revision is missing too, since it lacks all that was logged under that revision.
 func (rs Reports) Heads(n *chain.Network, now time.Time) (heads []chain.LogHead, short int) {
 	terms, missing := n.Latest(), 0
 	for _, anchor := range terms.Anchors {
 		switch r := rs.Of(anchor); {
-		case r == nil || !stamp.Plausible(n, terms, r.Head, now):
+		case r == nil || r.Revision < terms.Number || !stamp.Plausible(n, terms, r.Head, now):
 			missing++
 		case r.Head.Size > 0 && !slices.Contains(heads, r.Head):
 			heads = append(heads, r.Head)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -129,6 +130,13 @@ func (d Dir) SaveNetwork(network *chain.Network) error {
 	return err
 }
 
+func (d Dir) saveEndpoint(file []byte) error {
+	if saved, _ := os.ReadFile(d.EndpointFile()); file == nil || bytes.Equal(saved, file) {
+		return nil // so that a node starts on a full disk
+	}
+	return ReplaceFile(d.EndpointFile(), file)
+}
+
 // WithRevisions returns a network with any further revisions that the directory's file has. They outlast a lost store.
 func (d Dir) WithRevisions(network *chain.Network) *chain.Network {
 	saved, err := d.Network()
@@ -210,21 +218,41 @@ func ReadKey(path string) (*quorum.Secret, error) {
 }
 
 // ReplaceFile writes a public file, whole or not at all, and syncs it.
-func ReplaceFile(path string, data []byte) error { return write(path, data, 0o644, os.Rename) }
+// As a write in place would, it follows a symbolic link and keeps the mode of a file that exists.
+func ReplaceFile(path string, data []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	old, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return write(path, data, 0o644, os.Rename)
+	case err != nil:
+		return err
+	case !old.Mode().IsRegular():
+		return fmt.Errorf("%s is not a regular file, nor a link to one", path)
+	}
+	return write(path, data, 0o600, func(draft, path string) error {
+		if err := os.Chmod(draft, old.Mode().Perm()); err != nil {
+			return err
+		}
+		return os.Rename(draft, path)
+	})
+}
 
 // write syncs a draft, and has publish give it its name: rawio.Publish never replaces a file, and os.Rename does.
 func write(path string, data []byte, mode fs.FileMode, publish func(draft, path string) error) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(dir, ".draft")
+	draft, err := os.OpenFile(filepath.Join(dir, ".draft"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(draft.Name())
 	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := publish(draft.Name(), path); err != nil {

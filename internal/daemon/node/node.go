@@ -27,6 +27,9 @@ import (
 
 // Config is what Run needs.
 type Config struct {
+	// EndpointFile is saved under Dir.EndpointFile, unless it is nil or the start is refused.
+	EndpointFile []byte
+
 	Dir     Dir
 	Network *chain.Network
 	// Peers is where other nodes connect. API, for applications, and Admin, for
@@ -100,15 +103,19 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.Dir.SaveNetwork(config.Network); err != nil {
 		return err
 	}
-	if err := config.Dir.remove(config.Dir.departureFile()); err != nil {
-		return err
-	}
 	reserve := store.NewReserve(ctx, config.Dir.reserve(), config.Seams.FS, config.Log)
 	disk, err := store.Open(config.Dir.store(), reserve.FS())
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(disk.Close(), err) }()
+	// The store is locked, so no other node is using the directory.
+	if err := config.Dir.remove(config.Dir.departureFile()); err != nil {
+		return err
+	}
+	if err := config.Dir.saveEndpoint(config.EndpointFile); err != nil {
+		return err
+	}
 
 	d := newDriver(secret.Public(), disk)
 	defer d.inbox.close()

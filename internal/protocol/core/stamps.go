@@ -20,6 +20,8 @@ type ownSection struct {
 
 func (s ownSection) Leader() chain.Contact { return s.leaders.Leader() }
 
+func (s ownSection) RivalRevisions() []chain.Revision { return s.atlas.RivalRevisions() }
+
 func (s ownSection) Lists(node quorum.PublicKey) bool {
 	_, listed := s.atlas.Own().Find(node)
 	return listed

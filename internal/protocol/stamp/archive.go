@@ -19,9 +19,10 @@ const maxSearch = 128
 // archive is an anchor's copy of every log that a revision has sealed, or that its owner has closed.
 // A page is stored only after all the pages below it, so whoever has a page has its whole subtree.
 type archive struct {
-	env    *env.Env
-	own    ownLog
-	copies []*copying
+	env     *env.Env
+	section Section
+	own     ownLog
+	copies  []*copying
 }
 
 // copying is a log that is being fetched, depth first.
@@ -161,9 +162,25 @@ func (s *search) under(head chain.LogHead) (chain.Path, bool) {
 	return nil, false
 }
 
-// seal returns the path from a digest's stamp to a head in the first revision that has one above it, or nil.
+// seal returns the path from a digest's stamp to a head in a revision, or nil. It prefers one that came in time.
+//
+// Some verifiers refuse a revision that has a rival, so one without is preferred. Among equals the latest
+// is: rivals are cured by a successor, and this anchor may never have heard of them.
 func (a *archive) seal(digest quorum.Hash, stamp *chain.Stamp) *chain.Path {
+	var sealers, disputed, untimely []*chain.Terms
+	before, rivals := &a.env.Net.First, a.section.RivalRevisions()
 	for _, r := range a.env.Net.Revisions() {
+		switch {
+		case !before.Enough(stamp.Signers()) && !r.Enough(stamp.Signers()):
+			untimely = append(untimely, &r.Terms)
+		case slices.ContainsFunc(rivals, func(rival chain.Revision) bool { return rival.Number == r.Number }):
+			disputed = append(disputed, &r.Terms)
+		default:
+			sealers = append(sealers, &r.Terms)
+		}
+		before = &r.Terms
+	}
+	for _, r := range slices.Backward(slices.Concat(untimely, disputed, sealers)) {
 		for _, head := range r.Logs {
 			if path, found := a.find(head, digest, stamp); found {
 				return &path

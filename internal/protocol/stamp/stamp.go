@@ -24,6 +24,8 @@ import (
 type Section interface {
 	Leader() chain.Contact
 	Lists(node quorum.PublicKey) bool
+	// RivalRevisions are those that the node has refused.
+	RivalRevisions() []chain.Revision
 }
 
 // Service is one node's part in stamping.
@@ -54,7 +56,7 @@ func New(e *env.Env, section Section) *Service {
 	s.member = newUplink(e, section.Leader)
 	s.leader = newUplink(e, nil)
 	own := ownLog{e}
-	s.notary, s.archive = newNotary(e, own), &archive{env: e, own: own}
+	s.notary, s.archive = newNotary(e, own), &archive{env: e, section: section, own: own}
 	s.closer = &closer{env: e, own: own, uplink: s.leader}
 	s.recovery = recovery{e, own}
 	if inOffice(e) && len(s.recovery.others()) > 0 {

@@ -26,6 +26,7 @@ type world struct {
 	nodes          []*node
 	byKey          map[quorum.PublicKey]*node
 	member, leader *node
+	rivals         []chain.Revision
 	calls          call.ID
 	events         map[call.ID]call.Event
 	// tamper may change a message, and says whether it arrives.
@@ -48,6 +49,7 @@ func newWorld(t testing.TB) *world {
 }
 
 func (w *world) Leader() chain.Contact            { return w.leader.env.Self }
+func (w *world) RivalRevisions() []chain.Revision { return w.rivals }
 func (w *world) Lists(node quorum.PublicKey) bool { return node == w.member.env.Self.Key }
 
 // fourAnchors replaces all the anchors, of which three then make a stamp.

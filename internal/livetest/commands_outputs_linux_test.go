@@ -1,0 +1,64 @@
+package livetest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestWhatCommandsWrite(t *testing.T) {
+	t.Parallel()
+	network := fourNodesUnderLimit(t, 4096)
+	for name, test := range map[string]func(*live){
+		"recv acknowledges nothing that its output has lost": recvKeepsWhatItsOutputLoses,
+		"a wait is on disk before its command is printed":    waitIsSynced,
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, cancel := *network, context.CancelFunc(nil)
+			l.T, l.dir = t, t.TempDir()
+			l.ctx, cancel = context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			l.lanternet(0, "", "keygen", "anna", "bob")
+			test(&l)
+		})
+	}
+}
+
+func recvKeepsWhatItsOutputLoses(l *live) {
+	redirected := func(how string) []string { return []string{"sh", "-c", `exec "$@" ` + how, "sh"} }
+	l.lanternet(0, "", "send", "bob", "hello", "--deadline", "1ms") // so that --bare prints it to standard error
+	for _, how := range []string{">&-", "--json >&-", ">/dev/full", "--bare 2>&-", "--bare 2>/dev/full"} {
+		if code, said := l.attempt("", redirected(how), "recv", "bob", "--drain"); code != 1 {
+			l.Fatalf("recv %s exited with %d: %s", how, code, said)
+		}
+	}
+	out, _ := l.lanternet(0, "", "recv", "bob", "--drain", "--keep")
+	l.contains(out, "hello")
+	if code, said := l.attempt("", redirected(">/dev/null"), "recv", "bob", "--drain"); code != 0 || l.letters() != 0 {
+		l.Errorf("recv >/dev/null exited with %d, or kept the letter: %s", code, said)
+	}
+	if code, _ := l.attempt("", redirected(">/dev/full"), "keygen", "bob"); code != 1 {
+		l.Errorf("keygen >/dev/full exited with %d", code)
+	}
+}
+
+// A power cut loses a new directory unless its parent is synced afterwards.
+func waitIsSynced(l *live) {
+	under := []string{"strace", "-f", "-y", "-s", "4096", "-o", "calls", "-e", "trace=mkdirat,fsync"}
+	code, said := l.attempt("", under, "send", "bob", "hello", "--await-reply", "--timeout", "3s")
+	calls, err := os.ReadFile(filepath.Join(l.dir, "calls"))
+	l.check(err)
+	made := regexp.MustCompile(`mkdirat\(.*"(.*/answers-.*)"`).FindAllSubmatchIndex(calls, -1)
+	if len(made) == 0 {
+		l.Fatalf("send noted no wait, and exited with %d: %s", code, said)
+	}
+	for _, at := range made {
+		dir := string(calls[at[2]:at[3]])
+		if !strings.Contains(string(calls[at[1]:]), "<"+filepath.Dir(dir)+">") {
+			l.Errorf("the name of %s is never synced", dir)
+		}
+	}
+}
