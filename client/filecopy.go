@@ -169,3 +169,21 @@ func (s *Sending) Intact() error {
 	}
 	return s.post.copy.check(s.post.opening.Envelope)
 }
+
+// Mend writes the copy of a file again, for one that is held and is not Intact. It fails like that for other content.
+func (s *Sending) Mend(content io.Reader) error {
+	if s.Intact() == nil {
+		return nil
+	}
+	kept := &s.post.copy
+	mended := fileCopy{path: kept.path}
+	if _, err := mended.write(content); err != nil {
+		mended.remove()
+		return err
+	}
+	s.stream.c.driver.mu.Lock()
+	kept.close()
+	kept.content = mended.content
+	s.stream.c.driver.mu.Unlock()
+	return s.Intact()
+}

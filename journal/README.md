@@ -97,6 +97,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Shortening the specifications](specifications.md), and [the peer protocol before that](peer-protocol-in-detail.md)
 - [The gateway, receipt files and honest health](gateway.md)
 - [The gateway's log of keys](gateway-keys.md)
+- [One file for a gateway's state](gateway-state.md)
 - [A gateway for services](gateway-services.md)
 - [Two applications from the guide alone](from-the-guide.md)
 - [The speed of each interface](interfaces.md)

@@ -65,6 +65,8 @@ The code is not much shorter: about 1,400 lines for 1,498, though narrower ones,
 
 ## From three receipts to two
 
+This was undone, since it let a 200 be lost: see [KN2](bugs/KN2.md).
+
 A POST was three receipts in a row: the claim's, the message's, and that of the log's copy of the receipt. The third only let a copy repeat a 200.
 
 | To drop the third | |

@@ -28,10 +28,24 @@ func sequenceTerm(bucket []byte, sequence uint64) uint64 {
 }
 
 // DB is a bbolt file that keeps a checksum of its contents, which bbolt does not. Its methods, and those of Tx and Bucket, are as in bbolt.
-type DB struct{ db *bolt.DB }
+type DB struct {
+	db       *bolt.DB
+	borrowed bool
+}
 
-// Close releases the file.
-func (d *DB) Close() error { return d.db.Close() }
+// Lend returns the file for Borrow, as a type that a public package can name.
+func (d *DB) Lend() *bolt.DB { return d.db }
+
+// Borrow returns a file that stays its owner's to close.
+func Borrow(db *bolt.DB) *DB { return &DB{db: db, borrowed: true} }
+
+// Close releases the file, unless it is borrowed.
+func (d *DB) Close() error {
+	if d.borrowed {
+		return nil
+	}
+	return d.db.Close()
+}
 
 // View runs a transaction that only reads.
 func (d *DB) View(do func(*Tx) error) error {
@@ -41,7 +55,10 @@ func (d *DB) View(do func(*Tx) error) error {
 // Update runs a transaction, and commits it unless that fails.
 func (d *DB) Update(do func(*Tx) error) error {
 	return d.db.Update(func(tx *bolt.Tx) error {
-		sum := tx.Bucket(sumBucket)
+		sum, err := tx.CreateBucketIfNotExists(sumBucket) // a borrowed file may lack it
+		if err != nil {
+			return err
+		}
 		t := &Tx{tx, sum.Sequence()}
 		if err := do(t); err != nil {
 			return err

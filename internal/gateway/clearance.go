@@ -67,9 +67,10 @@ func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
 	return g.handOn(to, records)
 }
 
-// logged reports whether a record may be told. A delivery may not while a copy would deny it.
+// logged reports whether a record may be told. A delivery may not before the log has it, or a copy could deny it.
 func (g *Gateway) logged(r *record) bool {
-	return r.State != delivered || g.keyLog.keys.shows(g.scope+r.Key, r.Receipt)
+	_, stage := g.inLog(r.Key)
+	return r.State != delivered || stage >= arrived
 }
 
 // awaitLogged waits until a record may be told.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -54,19 +56,49 @@ func (g *Gateway) bodies() bodies { return bodies(filepath.Join(g.config.Client.
 
 func (b bodies) path(name string) string { return filepath.Join(string(b), name) }
 
+// newDigest returns a hash that lacks only the record's content. It has the envelope as the caller gave it, so that a
+// repeat has the same digest.
+func (r *record) newDigest() hash.Hash {
+	digest := sha256.New()
+	if r.Envelope != nil {
+		given := *r.Envelope
+		given.Sent, given.Size = time.Time{}, 0
+		digest.Write(wire.Encode(&given))
+	}
+	return digest
+}
+
+var errBodyLost = errors.New("the gateway's state is from a backup that lacks the content, or is damaged; post it again")
+
+// open returns a record's body, if that is what was posted. A backup may have a part of it, or none.
+func (b bodies) open(r *record) (*os.File, error) {
+	body, err := os.Open(b.path(r.Body))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errBodyLost
+	} else if err != nil {
+		return nil, err
+	}
+	digest := r.newDigest()
+	_, err = io.Copy(digest, io.NewSectionReader(body, 0, mail.MaxFile+1))
+	if err == nil && quorum.Hash(digest.Sum(nil)) != r.Digest {
+		err = errBodyLost
+	}
+	if err != nil {
+		return nil, errors.Join(err, body.Close())
+	}
+	return body, nil
+}
+
 // fill gives a record its content and its digest, and returns the content's size.
 func (b bodies) fill(r *record, content io.Reader) (size int64, err error) {
-	hash := sha256.New()
-	if r.Envelope != nil {
-		hash.Write(wire.Encode(r.Envelope)) // as the caller gave it, so that a repeat has the same digest
-	}
-	content = io.TeeReader(content, hash)
+	digest := r.newDigest()
+	content = io.TeeReader(content, digest)
 	r.Content, err = io.ReadAll(io.LimitReader(content, mail.MaxPayload))
 	size = int64(len(r.Content))
 	if err == nil && size == mail.MaxPayload {
 		size, err = b.write(r, io.MultiReader(bytes.NewReader(r.Content), content))
 	}
-	r.Digest = quorum.Hash(hash.Sum(nil))
+	r.Digest = quorum.Hash(digest.Sum(nil))
 	if r.Envelope != nil {
 		r.Envelope.Sent, r.Envelope.Size = chain.Millis(time.Now()), size
 	}
@@ -115,6 +147,25 @@ func (g *Gateway) dropBody(key, body string) {
 	}
 }
 
+// mend sees to it that the client has a restored file's content. A backup may have only the body, or only that copy.
+func (g *Gateway) mend(r *record, sending *client.Sending) error {
+	flaw := sending.Intact()
+	if flaw == nil {
+		return nil
+	}
+	if r.Body == "" {
+		return sending.Mend(bytes.NewReader(r.Content))
+	}
+	body, err := g.bodies().open(r)
+	if errors.Is(err, errBodyLost) {
+		return flaw
+	} else if err != nil {
+		return err
+	}
+	defer body.Close()
+	return sending.Mend(body)
+}
+
 // queue gives the client a record's message.
 func (g *Gateway) queue(ctx context.Context, r *record) (*client.Sending, error) {
 	sending, err := g.queueContent(ctx, r)
@@ -131,7 +182,7 @@ func (g *Gateway) queueContent(ctx context.Context, r *record) (*client.Sending,
 	case r.Body == "":
 		return g.client.QueuePost(ctx, r.To, *r.Envelope, bytes.NewReader(r.Content))
 	}
-	body, err := os.Open(g.bodies().path(r.Body))
+	body, err := g.bodies().open(r)
 	if err != nil {
 		return nil, err
 	}

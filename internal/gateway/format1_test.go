@@ -90,9 +90,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 5) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 6) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 5, and this build reads 1 to 4") {
+	if err == nil || !strings.Contains(err.Error(), "has format 6, and this build reads 1 to 5") {
 		t.Error(err)
 	}
 }
@@ -104,8 +104,8 @@ func TestAGatewayStartsOnlyWithTheNumberOfItsLog(t *testing.T) {
 		device, keyLog uint8
 		cause          string
 	}{
-		{0, 0, ""}, {1, 0, ""}, {2, 0, "--key-log 1"}, {2, 1, ""},
-		{0, 2, ""}, {2, 0, ""}, {0, 0, "--key-log 2"}, {0, 1, "--key-log 2"},
+		{0, 0, ""}, {1, 0, ""}, {2, 0, ""}, {2, 1, ""},
+		{0, 2, ""}, {2, 0, "--key-log 2"}, {2, 2, ""}, {0, 0, "--key-log 2"}, {0, 1, "--key-log 2"},
 	} {
 		config.Client.Device, config.KeyLog = mail.Device{Number: c.device, Of: min(c.device, 1) * 2}, c.keyLog
 		g, err := Open(config)

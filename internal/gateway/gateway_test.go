@@ -122,16 +122,14 @@ func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
 	}
 }
 
-func TestHalfADirectoryIsRefused(t *testing.T) {
-	for _, lost := range []string{"journal.db", "client"} {
-		config := offline(t)
-		g := open(t, config)
-		g.submit(posted("a", bob, nil))
-		g.Close()
-		os.RemoveAll(filepath.Join(config.Client.Dir, lost))
-		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {
-			t.Errorf("without %s: %v", lost, err)
-		}
+func TestADirectoryWithoutItsJournalIsRefused(t *testing.T) {
+	config := offline(t)
+	g := open(t, config)
+	g.submit(posted("a", bob, nil))
+	g.Close()
+	os.Remove(filepath.Join(config.Client.Dir, "journal.db"))
+	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {
+		t.Error(err)
 	}
 }
 

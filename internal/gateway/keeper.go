@@ -9,13 +9,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/lanternet/lanternet/client"
 )
-
-// Receipts are written within receiptWait. A gateway that closes gives that flushTime.
-const receiptWait, flushTime = time.Second, 3 * time.Second
 
 // keeper is the one goroutine that uses a keyLog, for all the identities that have their keys in it.
 // Their chores share its pages, so a thousand identities that post at once cost about as much as one.
@@ -62,10 +58,9 @@ type chores struct {
 
 // choreList gathers chores for a keeper.
 type choreList struct {
-	mu        sync.Mutex
-	next      *chores
-	wake      chan struct{}
-	receipted <-chan struct{} // the done of the last chores that were given receipts
+	mu   sync.Mutex
+	next *chores
+	wake chan struct{}
 }
 
 func newChoreList() *choreList {
@@ -79,35 +74,6 @@ func (l *choreList) add(change func(*chores)) <-chan struct{} {
 	change(l.next)
 	signal(l.wake)
 	return l.next.done
-}
-
-// addReceipts lets receipts wait a while for other chores. A page of their own would hold up the next claim.
-func (l *choreList) addReceipts(receipts []entry) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	next := l.next
-	if len(next.receipts) == 0 {
-		time.AfterFunc(receiptWait, func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			if l.next == next {
-				signal(l.wake)
-			}
-		})
-	}
-	next.receipts, l.receipted = append(next.receipts, receipts...), next.done
-}
-
-// flush gives the receipts that wait a little time to be written.
-func (k *keeper) flush() {
-	var written <-chan struct{}
-	k.chores.add(func(*chores) { written = k.chores.receipted })
-	if written == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(k.keeping, flushTime)
-	defer cancel()
-	_ = k.awaitKeys(ctx, written) // the journal has them, and the next start writes them
 }
 
 func (l *choreList) take() (taken *chores) {

@@ -18,8 +18,7 @@ type keySet struct {
 	claims   map[term]map[string]keptEntry // none has a receipt or is of a term before whole
 	receipts map[blockID][]keptEntry       // none is spent
 	spent    map[blockID]keptBlock
-	files    map[string][8]byte // the streams of those claims that are for files, by key, and of some that were
-	factSize int                // of the receipts and the spent keys, in pages
+	factSize int // of the receipts and the spent keys, in pages
 
 	newest, whole term
 	edition       uint64 // the highest
@@ -42,7 +41,7 @@ type (
 func newKeySet() *keySet {
 	return &keySet{
 		claims: map[term]map[string]keptEntry{}, receipts: map[blockID][]keptEntry{}, spent: map[blockID]keptBlock{},
-		files: map[string][8]byte{}, changed: make(chan struct{}),
+		changed: make(chan struct{}),
 	}
 }
 
@@ -65,23 +64,6 @@ func (s *keySet) find(key string) (entry, stage) {
 		return claim.entry, claimed
 	}
 	return entry{}, free
-}
-
-// shows reports whether a copy would learn that a key's message has arrived, given its receipt. Without that in the log,
-// the message must be where it was claimed, and no file's parts may follow it, since those have no claims.
-func (s *keySet) shows(key string, r *receipt) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e, stage := s.find(key)
-	if stage != claimed || e.Place == nil {
-		return stage >= arrived
-	}
-	for file, stream := range s.files {
-		if _, stage := s.find(file); stream == e.Place.Stream && stage == claimed {
-			return false
-		}
-	}
-	return e.Place.Position.Hash == r.ID
 }
 
 func indexOf(entries []keptEntry, number int) int {
@@ -137,9 +119,6 @@ func (s *keySet) addClaim(e entry, in term, edition uint64) {
 	if _, stage := s.find(e.Key); stage > claimed {
 		return
 	}
-	if e.Place != nil && e.Place.isFile() {
-		s.files[e.Key] = e.Place.Stream
-	}
 	if s.claims[in] == nil {
 		s.claims[in] = map[string]keptEntry{}
 	}
@@ -157,7 +136,6 @@ func (s *keySet) addReceipt(e entry, edition uint64) {
 	for _, claims := range s.claims {
 		delete(claims, e.Key)
 	}
-	delete(s.files, e.Key)
 }
 
 func (s *keySet) addSpent(b block, edition uint64) {

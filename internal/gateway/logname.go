@@ -81,7 +81,7 @@ func (j *journal) logName(config *Config) (name logName, err error) {
 	return name, err
 }
 
-func (c *Config) logNumber() uint8 { return cmp.Or(c.KeyLog, c.Client.Device.Number, 1) }
+func (c *Config) logNumber() uint8 { return cmp.Or(c.KeyLog, 1) }
 
 func (j *journal) saveLogName(name logName) error {
 	return j.db.Update(func(tx *boltfile.Tx) error { return put(tx.Bucket(logBucket), logBucket, name) })

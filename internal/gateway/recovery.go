@@ -13,7 +13,7 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A caller hears of a delivery before the log has its receipt, and the gateway may be lost in between. A copy then gets
+// The gateway may be lost after a delivery, and before the log has its receipt. No caller has had a 200. A copy gets
 // the receipt from the section, which keeps that of each stream's last message. All messages after the one in question
 // have claims, and the log gets a stream's receipts in order. So claims lead back from that last message to the one.
 

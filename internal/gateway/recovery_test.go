@@ -31,27 +31,15 @@ func TestAReceiptCoversOnlyTheClaimsThatLeadToIt(t *testing.T) {
 	}
 }
 
-func TestADeliveryIsToldEarlyOnlyIfACopyCouldFindItsReceipt(t *testing.T) {
-	file := entry{Key: "file", Place: &place{}}
-	for name, c := range map[string]struct {
-		claims []entry
-		status int
-	}{
-		"AsClaimed":      {[]entry{claimAt("a", 0, 1)}, http.StatusOK},
-		"Moved":          {[]entry{claimAt("a", 0, 2)}, http.StatusAccepted},
-		"BeforeAFile":    {[]entry{claimAt("a", 0, 1), file}, http.StatusAccepted},
-		"AFileElsewhere": {[]entry{claimAt("a", 0, 1), {Key: "file", Place: &place{Stream: [8]byte{1}}}}, http.StatusOK},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := open(t, offline(t))
-			g.submit(posted("a", bob, []byte("hello")))
-			g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) {
-				r.State, r.Receipt = delivered, &receipt{ID: quorum.Hash{1}}
-			})
-			g.hear(contents{Entries: c.claims})
-			g.expect(t, c.status, "GET")
-		})
-	}
+// A claim leads a copy to the section's receipt, but that expires.
+func TestNoDeliveryIsToldOnTheStrengthOfItsClaim(t *testing.T) {
+	g := open(t, offline(t))
+	g.submit(posted("a", bob, []byte("hello")))
+	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) {
+		r.State, r.Receipt = delivered, &receipt{ID: quorum.Hash{1}}
+	})
+	g.hear(contents{Entries: []entry{claimAt("a", 0, 1)}})
+	g.expect(t, http.StatusAccepted, "GET")
 }
 
 func TestARunsHashesLastAsLongAsAnyOfItsRecords(t *testing.T) {

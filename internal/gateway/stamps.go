@@ -17,6 +17,8 @@ const (
 	stampBatch = 1024
 	// batchTime bounds one try, so that the operator hears of anchors that are down.
 	batchTime = 10 * time.Minute
+	// closingTime bounds the stamping of a gateway that stops. It lets a second member be asked.
+	closingTime = 15 * time.Second
 )
 
 // unstampedBucket has, in order of delivery, the keys of the records whose receipts wait for a stamp.
@@ -109,6 +111,21 @@ func (g *Gateway) keepStamping(ctx context.Context) {
 			case <-g.unstamped:
 			case <-ctx.Done():
 			}
+		}
+	}
+}
+
+// stampRest is for a gateway that stops, since it may not run again while the receipts' keys live.
+func (g *Gateway) stampRest() {
+	ctx, cancel := context.WithTimeout(context.Background(), closingTime)
+	defer cancel()
+	for {
+		count, err := g.stampBatch(ctx)
+		if err != nil && !errors.Is(err, errClosed) {
+			g.log.Warn("some receipts have no stamp: start the gateway again before their keys expire", "reason", err)
+		}
+		if err != nil || count == 0 {
+			return
 		}
 	}
 }

@@ -145,11 +145,7 @@ func gatewayKeepsItsKeysAsASecondDevice(l *live) {
 	g := l.gateway()
 	g.outcome("order-1", bob, "once")
 	g.kill()
-	code, said := l.attempt("", nil, "gateway", "--listen", "127.0.0.1:0", "--device", "2/2")
-	if code == 0 || !strings.Contains(said, "start it with --key-log 1") {
-		l.Errorf("under another number it exits with %d: %s", code, said)
-	}
-	g.args = append(g.args, "--device", "1/2")
+	g.args = append(g.args, "--device", "2/2")
 	g.start()
 	status, _ := g.ask(http.MethodGet, "/v1/messages/order-1", "", "")
 	if g.outcome("order-1", bob, "once"); status != http.StatusOK || l.letters() != 1 {

@@ -66,7 +66,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it tells of a delivery that its log lacks",
-			set, "return stage >= arrived", "return stage >= claimed",
+			clearance, "|| stage >= arrived", "|| stage >= claimed",
 			inPackage("gateway", "TestNoDeliveryIsTold"), "gets 200",
 		},
 		{

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// openStore returns the store that a client is to have, and its secret.
+func (c *Config) openStore() (*store, *quorum.Secret, error) {
+	if c.DB == nil {
+		return openStore(c.Dir, c.Network.ID, c.Secret)
+	}
+	if c.Dir == "" {
+		return nil, nil, errors.New("a client with a DB needs a Dir too")
+	}
+	db := boltfile.Borrow(c.DB)
+	if err := db.Update(c.moveState); err != nil {
+		return nil, nil, err
+	}
+	return prepareStore(db, c.Dir, c.Network.ID, c.Secret)
+}
+
+// moveState copies the directory's records to the application's file, unless that has some.
+func (c *Config) moveState(tx *boltfile.Tx) error {
+	bucket, err := tx.CreateBucketIfNotExists([]byte(stateBucket))
+	if err != nil || bucket.Get([]byte{tableOwner}) != nil {
+		return err
+	}
+	own, _, err := openStore(c.Dir, c.Network.ID, c.Secret)
+	if err != nil {
+		return err
+	}
+	records, err := own.load()
+	return errors.Join(err, own.close(), apply(bucket, records))
+}

@@ -1,0 +1,151 @@
+package livetest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+)
+
+// backlog is a batch to one recipient, of which the mailbox takes only a part. So its reader decides when receipts come.
+type backlog struct {
+	*gatewayProcess
+	reader     *client.Client
+	keys, read []string
+}
+
+func (g *gatewayProcess) postBacklog(name string) *backlog {
+	b := &backlog{gatewayProcess: g, reader: g.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})}
+	var batch []map[string]any
+	for i := range 80 {
+		b.keys = append(b.keys, fmt.Sprint(name, "-", i))
+		text := fmt.Sprintf("%-60000s", b.keys[i])
+		batch = append(batch, map[string]any{"key": b.keys[i], "to": b.reader.Identity(), "text": text})
+	}
+	body, _ := json.Marshal(batch)
+	if answer := g.fetch(http.StatusOK, "POST", "/v1/batches?wait=0", "", body); strings.Contains(string(answer), "refused") {
+		g.Fatalf("the batch gets %s", answer)
+	}
+	g.answers(http.StatusOK, http.MethodGet, b.keys[0], b.reader.Identity())
+	return b
+}
+
+// readUpTo reads until so many messages have come, and waits for the gateway to have the last one's receipt.
+func (b *backlog) readUpTo(count int) {
+	for len(b.read) < count {
+		if status, answer := b.ask("GET", "/v1/messages/"+b.keys[count-1]+"?wait=0", "", ""); status/100 != 2 {
+			b.Fatalf("%s had a 202, and now has %d: %s", b.keys[count-1], status, answer.Reason)
+		}
+		for letter, err := range b.reader.Drain(b.ctx) {
+			b.check(errors.Join(err, b.reader.Ack(letter)))
+			b.read = append(b.read, strings.TrimSpace(string(letter.Payload)))
+			if len(b.read) == count {
+				break
+			}
+		}
+		b.check(b.reader.Flush(b.ctx))
+		time.Sleep(50 * time.Millisecond)
+	}
+	b.answers(http.StatusOK, http.MethodGet, b.keys[count-1], b.reader.Identity())
+}
+
+// whilePaused has a backup find each file as it was at one moment.
+func (g *gatewayProcess) whilePaused(do func()) {
+	g.check(g.cmd.Process.Signal(syscall.SIGSTOP))
+	g.check(unix.Waitid(unix.P_PID, g.cmd.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	do()
+	g.check(g.cmd.Process.Signal(syscall.SIGCONT))
+}
+
+// Between the copy of the journal and that of the rest, old messages get receipts, and new ones set out.
+func gatewayIsBackedUpWhileItRuns(l *live) {
+	l.name("me", "00")
+	g, state := l.gateway(), l.stateOf("me", "gateway")
+	for _, order := range []string{"journal-first", "journal-last"} {
+		var journal []byte
+		var restore func()
+		copies := []func(){
+			func() { journal, _ = os.ReadFile(filepath.Join(state, "journal.db")) },
+			func() { restore = l.backUp(state) },
+		}
+		if order == "journal-last" {
+			slices.Reverse(copies)
+		}
+		saved := []*backlog{g.postBacklog(order + "-old")}
+		g.whilePaused(copies[0])
+		saved[0].readUpTo(30)
+		if later := g.postBacklog(order + "-new"); order == "journal-last" {
+			saved = append(saved, later)
+		}
+		g.whilePaused(copies[1])
+		g.kill()
+		restore()
+		l.check(os.WriteFile(filepath.Join(state, "journal.db"), journal, 0o600))
+		g.start()
+		for _, b := range saved {
+			b.readUpTo(len(b.keys))
+			if !slices.Equal(b.read, b.keys) {
+				l.Fatalf("%s: the recipient has read %q", order, b.read)
+			}
+			for _, key := range b.keys {
+				g.answers(http.StatusOK, http.MethodGet, key, b.reader.Identity())
+			}
+		}
+	}
+}
+
+// lateStamp stops a gateway just after a 200, and fails if the receipt is stamped only at the next start.
+func (g *gatewayProcess) lateStamp(key string, stop func()) error {
+	g.answers(http.StatusOK, http.MethodPost, key, client.IdentityOf(secretIn("11")))
+	stop()
+	stopped := time.Now()
+	g.start()
+	d, err := client.ParseDossier(g.fetch(http.StatusOK, "GET", "/v1/messages/"+key+"/receipt", "", nil))
+	g.check(err)
+	return knownbug.If(d.Stamp == nil || d.Stamp.Stamp.Time().After(stopped), "%s had no stamp when the gateway ended", key)
+}
+
+func gatewayStampsItsReceiptsAsItStops(l *live) {
+	l.name("me", "00")
+	g := l.gateway()
+	var killed error
+	for _, key := range numbers(5) {
+		l.check(g.lateStamp("stopped-"+key, func() { l.check(errors.Join(g.cmd.Process.Signal(syscall.SIGTERM), g.cmd.Wait())) }))
+		killed = errors.Join(killed, g.lateStamp("killed-"+key, g.kill))
+	}
+	knownbug.Expect(l, "GS1", "had no stamp", killed)
+}
+
+// The last key of a backlog is in the log, and its message is only on the disk that is lost.
+func gatewaySendsWhatALostCopyHadClaimed(l *live) {
+	l.name("me", "00")
+	g := l.gateway()
+	b := g.postBacklog("n")
+	g.kill()
+	l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+	g.start()
+	key := b.keys[len(b.keys)-1]
+	answer := g.post(key, b.reader.Identity(), fmt.Sprintf("%-60000s", key), 30)
+	knownbug.Expect(l, "GS3", "unknown", knownbug.If(answer.State != "pending", "the key is %s", answer.State))
+}
+
+func gatewaysOfTwoDevicesSendAKeyOnce(l *live) {
+	secret, others := secretIn("10"), l.TempDir()
+	l.check(node.WriteKey(filepath.Join(others, "me", "identity.key"), l.name("me", "01")))
+	for _, g := range []*gatewayProcess{l.gateway("--device", "1/2"), l.gateway("--device", "2/2", "--identities", others)} {
+		g.answers(http.StatusOK, http.MethodPost, "pay", client.IdentityOf(secret))
+	}
+	l.holds(secret, "pay")
+}
