@@ -85,7 +85,7 @@ describe("in Chromium, on 50 real nodes", () => {
     assert.deepEqual(letters.map(({ text, size }) => text ?? size), ["kept", 300_000]);
   });
 
-  test("a page's store outlasts a connection that the browser closes, or refuses", async () => {
+  test("a page's store outlasts a connection that the browser closes or refuses, and a clearing", async () => {
     const entryPoints = ["../clients/typescript/src/index.ts"];
     const bundle = await build({ entryPoints, bundle: true, globalName: "lanternet", write: false });
     const page = await browser.newPage();
@@ -100,9 +100,16 @@ describe("in Chromium, on 50 real nodes", () => {
       await store.put("first", Uint8Array.of(1));
       request.result.close();
       await Promise.all([store.put("second", Uint8Array.of(2)), store.put("third", Uint8Array.of(3))]);
+      window.store = store;
       return [...(await store.load()).keys()];
     });
     assert.deepEqual(names, ["first", "second", "third"]);
+    await page.evaluate(() => store.delete("second"));
+    const cleared = { origin: new URL(page.url()).origin, storageTypes: "indexeddb" };
+    await (await page.context().newCDPSession(page)).send("Storage.clearDataForOrigin", cleared);
+    await page.evaluate(() => store.put("fourth", Uint8Array.of(4)));
+    const found = await page.evaluate(async () => [...(await lanternet.browserStore("closed").load()).keys()]);
+    assert.deepEqual(found, ["first", "fourth", "third"]);
   });
 
   test("another site cannot stop a node, or read the map", async () => {

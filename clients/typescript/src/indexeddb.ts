@@ -4,14 +4,16 @@ type Table = "records" | "bulk";
 
 /**
  * A store for a browser, in the origin's IndexedDB. One page or worker has it at a time. A browser that is short of
- * room may clear it, unless `navigator.storage.persist()` has been granted.
+ * room may clear it, unless `navigator.storage.persist()` has been granted. If that happens under an open client,
+ * the records are written again, since later ones mean nothing without them. The contents of files are then lost.
  */
 export function browserStore(name: string): Store {
   let database: Promise<IDBDatabase> | undefined;
+  let records = new Map<string, Uint8Array>();
 
   /** A browser may close a connection at any time, or refuse one. So one that gives no transaction is replaced. */
   async function begin(table: Table, durability?: IDBTransactionDurability): Promise<IDBTransaction> {
-    const connection = () => (database ??= open(`lanternet/${name}`));
+    const connection = () => (database ??= open(`lanternet/${name}`).then((opened) => refill(opened, records)));
     const mode = durability ? "readwrite" : "readonly";
     const on = (opened: IDBDatabase) => opened.transaction(table, mode, { durability });
     const tried = connection();
@@ -25,10 +27,8 @@ export function browserStore(name: string): Store {
   async function transact<T>(table: Table, ask: (store: IDBObjectStore) => T, durability?: IDBTransactionDurability) {
     const transaction = await begin(table, durability);
     const asked = ask(transaction.objectStore(table));
-    return new Promise<T>((resolve, reject) => {
-      transaction.addEventListener("complete", () => resolve(asked));
-      transaction.addEventListener("abort", () => reject(transaction.error));
-    });
+    await completion(transaction);
+    return asked;
   }
 
   // A view would be stored with all of its buffer, so it is copied.
@@ -40,18 +40,21 @@ export function browserStore(name: string): Store {
   return {
     async lock() {
       const unlock = await browserLock(name)();
+      records.clear(); // another client may have changed them
       return async () => {
         await database?.then((opened) => opened.close(), () => {}); // whoever needed it has had that error
         database = undefined;
+        records.clear();
         await unlock();
       };
     },
     async load() {
       const [keys, values] = await transact("records", (store) => [store.getAllKeys(), store.getAll()] as const);
-      return new Map(keys.result.map((key, at) => [key as string, values.result[at]]));
+      records = new Map(keys.result.map((key, at) => [key as string, values.result[at]]));
+      return new Map(records);
     },
-    put: (key, value) => put("records", key, value, true),
-    delete: (key) => remove("records", key),
+    put: (key, value) => put("records", key, value, true).then(() => void records.set(key, value)),
+    delete: (key) => remove("records", key).then(() => void records.delete(key)),
     bulk: {
       names: async () => (await transact("bulk", (store) => store.getAllKeys())).result as string[],
       async get(key) {
@@ -63,6 +66,25 @@ export function browserStore(name: string): Store {
       delete: (key) => remove("bulk", key),
     },
   };
+}
+
+function completion(transaction: IDBTransaction): Promise<unknown> {
+  return new Promise((resolve, reject) => {
+    transaction.addEventListener("complete", resolve);
+    transaction.addEventListener("abort", () => reject(transaction.error));
+  });
+}
+
+/** Gives a database some records, if it has none. */
+async function refill(database: IDBDatabase, records: Map<string, Uint8Array>): Promise<IDBDatabase> {
+  const transaction = database.transaction("records", "readwrite", { durability: "strict" });
+  const table = transaction.objectStore("records");
+  const count = table.count();
+  count.addEventListener("success", () => {
+    if (count.result === 0) for (const [key, value] of records) table.put(value.slice(), key);
+  });
+  await completion(transaction).catch((error) => (database.close(), Promise.reject(error)));
+  return database;
 }
 
 function open(name: string): Promise<IDBDatabase> {
