@@ -15,6 +15,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [GS3](GS3.md): If a gateway's disk is lost with messages that are claimed in its key log and in no backup, their keys get 410 for good. Those that had not left never arrive, even if they are posted again. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
 - [GS1](GS1.md): If a gateway is killed, and stays down for over five hours, the receipts of its last two seconds can no longer be stamped, unless their files were fetched. The keys stay delivered. (`TestApplications/a_gateway_stamps_its_receipts_as_it_stops`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
+- [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
 
 ## Collapse under overload
 
