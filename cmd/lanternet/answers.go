@@ -46,11 +46,6 @@ func (k keptAnswers) wantAll(from client.Identity) (done func(), err error) {
 	return func() { _ = os.Remove(own) }, rawio.MakeDir(own, 0o700) // one that is left only takes room
 }
 
-// forget frees the room of an answer that has been shown.
-func (k keptAnswers) forget(id quorum.Hash, confirmation bool) {
-	_ = os.RemoveAll(k.dir(id, confirmation))
-}
-
 // keep saves a letter if it is the first answer of its kind, and is wanted. A file is left to the reader that saves it.
 func (k keptAnswers) keep(letter *client.Letter) error {
 	confirmation := letter.Confirmation != nil

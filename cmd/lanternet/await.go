@@ -46,6 +46,9 @@ func (a *app) awaitCommand() *cobra.Command {
 	confirm := f.Bool("confirm", false, "wait for the confirmation, and not for a reply")
 	cmd.ValidArgsFunction = w.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := w.mustExist(w.as); err != nil { // a new identity has sent nothing
+			return err
+		}
 		if w.from, err = w.resolve(args[0]); err != nil {
 			return err
 		}
@@ -106,21 +109,18 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 		w.readAs(w.home, w.as)
 		_, err = w.show(&letter)
 	}
-	if err == nil {
-		kept.forget(w.id, confirmation)
-	}
 	return err
 }
 
 func (w *waiting) command(confirmation bool) string {
-	command := fmt.Sprintf("lanternet await %v %v --as %s", w.from, w.id, w.as)
+	words := []string{"await", w.from.String(), w.id.String(), "--as", w.as}
 	if confirmation {
-		command += " --confirm"
+		words = append(words, "--confirm")
 	}
 	if confirmation && w.receiptFile != "" {
-		command += " --receipt FILE"
+		words = append(words, "--receipt", w.receiptFile)
 	}
-	return command
+	return w.commandLine(words...)
 }
 
 // answer returns what comes to the mailbox, or what a recv has taken from there.

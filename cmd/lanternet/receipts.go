@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,12 +22,15 @@ type owedReceipts struct{ config *client.Config }
 
 // owedReceipt is a message whose receipt is wanted.
 type owedReceipt struct {
-	path    string
-	To      client.Identity
-	Number  uint64 // as in client.Sending
-	Content []byte
-	Sent    time.Time       `json:",omitzero"`  // as in its envelope, if it has one
-	Dossier json.RawMessage `json:",omitempty"` // once it is delivered: a receipt file that lacks the proof of its key
+	path string
+	// File is the absolute path that was asked for. It is empty if a later message has asked for the same.
+	File       string `json:",omitempty"`
+	Unwritable bool   `json:",omitempty"` // File was, at the last try
+	To         client.Identity
+	Number     uint64 // as in client.Sending
+	Content    []byte
+	Sent       time.Time       `json:",omitzero"`  // as in its envelope, if it has one
+	Dossier    json.RawMessage `json:",omitempty"` // once it is delivered: a receipt file that lacks the proof of its key
 }
 
 func (r *owedReceipt) save() error {
@@ -40,9 +44,21 @@ func (r *owedReceipt) save() error {
 func (o owedReceipts) dir() string { return filepath.Join(o.config.Dir, "receipts") }
 
 // add notes that a receipt is wanted, before its message is signed.
-func (o owedReceipts) add(to client.Identity, number uint64, content []byte, sent time.Time) (path string, err error) {
-	r := owedReceipt{path: filepath.Join(o.dir(), fmt.Sprintf("%020d.json", time.Now().UnixNano())), To: to, Number: number, Content: content}
-	r.Sent = sent
+func (o owedReceipts) add(file string, r owedReceipt) (path string, err error) {
+	if r.File, err = filepath.Abs(file); err != nil {
+		return "", err
+	}
+	earlier, _ := o.list() // keep reports a list that cannot be read
+	for _, other := range earlier {
+		if other.File != r.File {
+			continue
+		}
+		other.File = ""
+		if err := other.save(); err != nil {
+			return "", err
+		}
+	}
+	r.path = filepath.Join(o.dir(), fmt.Sprintf("%020d.json", time.Now().UnixNano()))
 	return r.path, r.save()
 }
 
@@ -55,8 +71,8 @@ func readOwedReceipt(path string) (*owedReceipt, error) {
 	return r, json.Unmarshal(encoded, r)
 }
 
-// list returns them all, oldest first.
-func (o owedReceipts) list() (all []*owedReceipt, err error) {
+// list returns all that it can read, oldest first.
+func (o owedReceipts) list() (all []*owedReceipt, unread error) {
 	entries, err := os.ReadDir(o.dir())
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -65,15 +81,14 @@ func (o owedReceipts) list() (all []*owedReceipt, err error) {
 		if filepath.Ext(entry.Name()) != ".json" {
 			continue
 		}
-		r, err := readOwedReceipt(filepath.Join(o.dir(), entry.Name()))
-		if errors.Is(err, os.ErrNotExist) { // its file has just been written
-			continue
-		} else if err != nil {
-			return nil, err
+		switch r, err := readOwedReceipt(filepath.Join(o.dir(), entry.Name())); {
+		case err == nil:
+			all = append(all, r)
+		case !errors.Is(err, os.ErrNotExist): // or else its file has just been written
+			unread = errors.Join(unread, err)
 		}
-		all = append(all, r)
 	}
-	return all, nil
+	return all, unread
 }
 
 // keep saves each receipt that is wanted.
@@ -109,21 +124,41 @@ func (o owedReceipts) dossierFor(r *owedReceipt, outcome *client.Outcome) *clien
 	return nil
 }
 
-// oldest returns the path of the first receipt that is kept, and how many more there are. It must be
-// called with nothing pending, since it drops what has no receipt: those messages were never saved, or have failed.
-func (o owedReceipts) oldest() (path string, more int, err error) {
-	all, err := o.list()
+// dropUnsent drops the records that have no receipt. It must be called with nothing pending:
+// those messages were then never saved, or have failed.
+func dropUnsent(all []*owedReceipt) (err error) {
 	for _, r := range all {
-		switch {
-		case r.Dossier == nil:
+		if r.Dossier == nil {
 			err = errors.Join(err, os.Remove(r.path))
-		case path == "":
-			path = r.path
-		default:
-			more++
 		}
 	}
-	return path, more, err
+	return err
+}
+
+// receiptFor returns the record that asked for a file, or nil.
+// A receipt that cannot have its own file may go to any that does not exist, oldest first.
+func receiptFor(all []*owedReceipt, file string) *owedReceipt {
+	i := slices.IndexFunc(all, func(r *owedReceipt) bool { return r.File == file })
+	if _, err := os.Lstat(file); i < 0 && err != nil {
+		i = slices.IndexFunc(all, func(r *owedReceipt) bool { return (r.File == "" || r.Unwritable) && r.Dossier != nil })
+	}
+	if i < 0 {
+		return nil
+	}
+	return all[i]
+}
+
+// checkReceiptFile refuses to replace the content by its receipt, which does not hold it.
+func (s *sendRun) checkReceiptFile() error {
+	receipt, _ := os.Stat(s.receiptFile) // one that is missing is the same as no file
+	stdin, _ := s.stdin.(*os.File)
+	for _, input := range []*os.File{s.file, stdin} {
+		if content, _ := input.Stat(); os.SameFile(content, receipt) {
+			return fail(exitUsage, fmt.Errorf("the receipt would replace %s, which is being sent", s.receiptFile),
+				"give --receipt another file")
+		}
+	}
+	return nil
 }
 
 // keptAll fails if the client has stopped at a receipt that could not be kept. Its message is pending again in the next run.
@@ -150,23 +185,38 @@ func (s *sendRun) writeReceipt(ctx context.Context, c *client.Client, path strin
 		return err
 	}
 	if err := s.saveDossier(ctx, c, dossier, s.receiptFile); err != nil {
+		if ctx.Err() == nil { // the file is at fault, and not the network
+			r.Unwritable = true
+			err = errors.Join(err, r.save())
+		}
 		return fail(exitPending, fmt.Errorf("the message was delivered, but its receipt is not written: %w", err), "%s", s.resumeHint())
 	}
 	return os.Remove(path)
 }
 
-// writeOldestReceipt is writeReceipt for a message of an earlier run.
-func (s *sendRun) writeOldestReceipt(ctx context.Context, c *client.Client) error {
-	path, more, err := s.owed.oldest()
-	switch {
+// writeEarlierReceipt is writeReceipt for a message of an earlier run. It does nothing if that may still be pending.
+func (s *sendRun) writeEarlierReceipt(ctx context.Context, c *client.Client) error {
+	file, err := filepath.Abs(s.receiptFile)
+	if err != nil {
+		return err
+	}
+	settled := len(c.Pending()) == 0
+	all, err := s.owed.list()
+	if err == nil && settled {
+		err = dropUnsent(all)
+	}
+	switch r := receiptFor(all, file); {
 	case err != nil:
 		return err
-	case path == "":
-		return fail(exitFailure, errors.New("no receipt is waiting to be written"), "one is kept only for a message that was sent with --receipt")
-	case more > 0:
-		s.progress("writing the oldest of %s; run this again for the next", count(more+1, "receipt"))
+	case r != nil && r.Dossier != nil:
+		s.progress("writing the receipt of a message to %v", r.To)
+		return s.writeReceipt(ctx, c, r.path)
+	case !settled:
+		return nil
 	}
-	return s.writeReceipt(ctx, c, path)
+	s.reportUnwritten()
+	return fail(exitFailure, fmt.Errorf("no receipt is waiting to be written to %s", s.receiptFile),
+		"one is kept only for a message that was saved with that --receipt")
 }
 
 // reportUnwritten tells of receipts that earlier runs asked for. They can be stamped only while their keys live.
@@ -174,7 +224,9 @@ func (s *sendRun) reportUnwritten() {
 	all, _ := s.owed.list() // this run's own work is done, so it does not fail here
 	kept := slices.DeleteFunc(all, func(r *owedReceipt) bool { return r.Dossier == nil })
 	if len(kept) > 0 {
-		const text = "%s from before must be written soon, to get a stamp: `lanternet send --resume --as %s --receipt FILE`"
-		s.progress(text, count(len(kept), "receipt"), s.as)
+		s.progress("%s from before must be written soon, to get a stamp:", count(len(kept), "receipt"))
+	}
+	for _, r := range kept {
+		s.progress("  `%s`", s.resumeCommand(cmp.Or(r.File, "NEW_FILE")))
 	}
 }

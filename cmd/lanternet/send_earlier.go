@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -35,4 +38,34 @@ func (s *sendRun) passOnEarlier(ctx context.Context) {
 		s.progress("warning: %s from before still saved, but not accepted: %v; %s",
 			count(len(left), "message"), left[0], s.resumeHint())
 	}
+}
+
+// goOn takes the messages of earlier runs through their stages. One that is stuck holds up only its own recipient's.
+func (s *sendRun) goOn(ctx context.Context, c *client.Client, write func(*sendResult, io.Writer)) (failed error) {
+	stuck := map[address.Address]bool{}
+	for _, sending := range s.before {
+		to := sending.Message.Stream.Recipient
+		if stuck[to] || failed != nil && !isMoving(ctx, sending) {
+			continue // It has had the timeout already, beside the message that failed.
+		}
+		if err := s.await(ctx, c, started{Sending: sending, at: time.Now()}, write); err != nil {
+			stuck[to], failed = true, errors.Join(failed, err)
+		}
+	}
+	if s.receiptFile == "" {
+		return failed
+	}
+	if err := s.keptAll(); err != nil {
+		return errors.Join(failed, err)
+	}
+	return errors.Join(failed, s.writeEarlierReceipt(ctx, c))
+}
+
+// isMoving reports whether a message has its receipt, or is a file of which some has arrived.
+func isMoving(ctx context.Context, m *client.Sending) bool {
+	now, cancel := context.WithTimeout(ctx, 0)
+	defer cancel()
+	_, err := m.Delivered(now)
+	delivered, _ := m.Progress()
+	return err == nil || delivered > 0
 }

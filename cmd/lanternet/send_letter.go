@@ -84,10 +84,11 @@ func (l *letterFlags) openFile() error {
 	return nil
 }
 
-// envelopeNow returns the envelope of a message that is sent now, which is zero if no flag asks for one.
-func (l *letterFlags) envelopeNow() mail.Envelope {
+// envelopeNow returns the envelope of a message that is sent now, which is zero if it needs none.
+func (l *letterFlags) envelopeNow(payload []byte) mail.Envelope {
 	e := l.envelope
-	if e == (mail.Envelope{}) && l.deadline == 0 && !l.awaitReply {
+	asked := e != (mail.Envelope{}) || l.deadline != 0 || l.awaitReply
+	if !asked && !mail.NeedsEnvelope(payload) {
 		return e
 	}
 	e.Sent = chain.Millis(time.Now())
@@ -134,7 +135,7 @@ func (s *sendRun) finishEarlierFile(ctx context.Context, to client.Identity) err
 	for _, m := range s.before {
 		if m.Message.Stream.Recipient == to.Address() && s.followFile(ctx, m) {
 			err := errors.New("an earlier file to this recipient has stalled, so the new message is not saved")
-			return fail(exitFailure, err, "send it again once `lanternet send --resume --as %s` has ended", s.as)
+			return fail(exitFailure, err, "send it again once `%s` has ended", s.resumeCommand(""))
 		}
 	}
 	return context.Cause(ctx)

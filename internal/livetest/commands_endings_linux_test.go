@@ -175,9 +175,9 @@ func equalMessagesHaveReceiptsOfTheirOwn(l *live) {
 	_, err := l.net.Settle(l.ctx, func(int, int) {})
 	l.check(err)
 	var messages []string
-	for range 2 {
-		l.lanternet(0, "", "send", "--resume", "--receipt", "receipt.json")
-		file, err := os.ReadFile(filepath.Join(l.dir, "receipt.json"))
+	for _, name := range []string{"never.json", "receipt.json"} { // the later message has taken the name over
+		l.lanternet(0, "", "send", "--resume", "--receipt", name)
+		file, err := os.ReadFile(filepath.Join(l.dir, name))
 		l.check(err)
 		dossier, err := client.ParseDossier(file)
 		l.check(err)

@@ -15,6 +15,12 @@ func TestWhatCommandsWrite(t *testing.T) {
 	for name, test := range map[string]func(*live){
 		"recv acknowledges nothing that its output has lost": recvKeepsWhatItsOutputLoses,
 		"a wait is on disk before its command is printed":    waitIsSynced,
+		"each receipt goes to its own file":                  receiptsGoToTheirOwnFiles,
+		"a receipt does not replace its content":             receiptDoesNotReplaceItsContent,
+		"content like an envelope has a receipt":             contentLikeAnEnvelopeHasAReceipt,
+		"the printed commands work":                          printedCommandsWork,
+		"an accepted file has its ID":                        acceptedFileHasItsID,
+		"lines that were sent are not called refused":        sentLinesAreNotCalledRefused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, cancel := *network, context.CancelFunc(nil)

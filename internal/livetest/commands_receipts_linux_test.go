@@ -1,0 +1,121 @@
+package livetest
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+)
+
+func (l *live) writeFile(name, content string) {
+	l.check(os.WriteFile(filepath.Join(l.dir, name), []byte(content), 0o600))
+}
+
+// owe has a message delivered, and leaves its receipt unwritten. An entry that cannot be read stands for a kill.
+func (l *live) owe(to, text, receipt string) {
+	obstacle := filepath.Join(l.stateOf("me", "send"), "receipts", "0.json")
+	l.check(os.MkdirAll(obstacle, 0o700))
+	if code, said := l.attempt(text, nil, "send", to, "--receipt", receipt); code != exitPending && code != exitSaved {
+		l.Fatalf("send exited with %d: %s", code, said)
+	}
+	l.check(os.Remove(obstacle))
+	l.lanternet(0, "", "send", "--resume")
+	l.writeFile(text, text)
+}
+
+// refusedBy leaves a saved message that its recipient refuses, and returns what send has said of it.
+func (l *live) refusedBy(name string, flags ...string) string {
+	l.lanternet(0, "", append([]string{"mailbox", name, "--block", "me"}, flags...)...)
+	for ; ; l.check(l.ctx.Err()) {
+		if code, said := l.attempt("", nil, append([]string{"send", name, "no", "--timeout", "3s"}, flags...)...); code == exitSaved {
+			return said
+		}
+	}
+}
+
+func receiptsGoToTheirOwnFiles(l *live) {
+	l.lanternet(0, "", "keygen", "me", "carl")
+	l.owe("anna", "first", "anna.json")
+	l.owe("bob", "second", "bob.json")
+	l.lanternet(1, "", "send", "--resume", "--receipt", "never-sent.json")
+	l.owe("bob", "third", "bob.json")
+
+	l.lanternet(0, "", "send", "--resume", "--receipt", "bob.json")
+	l.lanternet(1, "", "send", "--resume", "--receipt", "bob.json")
+	l.lanternet(0, "", "send", "--resume", "--receipt", "earlier.json")
+	l.lanternet(0, "", "verify", "bob.json", "--to", "bob", "--payload", "third")
+	l.lanternet(0, "", "verify", "earlier.json", "--to", "bob", "--payload", "second")
+
+	l.refusedBy("carl")
+	l.attempt("", nil, "send", "--resume", "--receipt", "anna.json", "--timeout", "15s")
+	l.lanternet(0, "", "verify", "anna.json", "--to", "anna", "--payload", "first")
+}
+
+func receiptDoesNotReplaceItsContent(l *live) {
+	l.writeFile("invoice", "the only copy")
+	l.check(os.Symlink("invoice", filepath.Join(l.dir, "link")))
+	l.lanternet(2, "", "send", "bob", "--file", "invoice", "--receipt", "invoice")
+	l.lanternet(2, "", "send", "bob", "--file", "invoice", "--receipt", "link")
+	fromInvoice := []string{"sh", "-c", `exec "$@" <invoice`, "sh"}
+	if code, said := l.attempt("", fromInvoice, "send", "bob", "--receipt", "invoice"); code != 2 || l.letters() != 0 {
+		l.Errorf("send exited with %d, or sent something: %s", code, said)
+	}
+}
+
+func contentLikeAnEnvelopeHasAReceipt(l *live) {
+	for _, size := range []int{100, mail.MaxSingle, mail.MaxSingle + 1, client.MaxPlaintext} {
+		content := ("\x00lanternet/envelope\x00" + strings.Repeat("x", size))[:size]
+		l.writeFile("content", content)
+		l.lanternet(0, content, "send", "bob", "--receipt", "r.json")
+		l.lanternet(0, "", "verify", "r.json", "--to", "bob", "--payload", "content")
+	}
+}
+
+func printedCommandsWork(l *live) {
+	const keys = "--identities=Bob's $keys"
+	runPrinted := func(said string) (code int, output string) {
+		line := regexp.MustCompile("hint: .*`lanternet (.*)`").FindStringSubmatch(said)
+		if line == nil {
+			l.Fatalf("no command is printed: %s", said)
+		}
+		return l.attempt("", []string{"sh", "-c", `exec "$@" ` + line[1], "sh"})
+	}
+	l.lanternet(0, "", "keygen", "me", "bob", keys)
+	said := l.refusedBy("bob", keys)
+	l.lanternet(0, "", "mailbox", "bob", "--reset", "me", keys)
+	for code := exitSaved; code != 0; l.check(l.ctx.Err()) { // the refusal outlasts the reset for a moment
+		code, said = runPrinted(said)
+	}
+	l.contains(said, "delivered")
+
+	for said = ""; !strings.Contains(said, "lanternet await"); l.check(l.ctx.Err()) {
+		_, said = l.attempt("", nil, "send", "bob", "sign", "--confirm", "--receipt", "my r.json", "--timeout", "3s", keys)
+	}
+	l.lanternet(0, "", "recv", "bob", "--drain", keys)
+	l.lanternet(0, "", "recv", "--count", "1", keys)
+	for range 2 { // a wait consumes nothing
+		_, out := runPrinted(said)
+		l.contains(out, "confirmed by")
+	}
+}
+
+func acceptedFileHasItsID(l *live) {
+	l.randomFile("file", 2*mail.MaxSingle)
+	var sent struct{ Hash string }
+	var read struct{ ID string }
+	l.check(json.Unmarshal([]byte(l.word("send", "bob", "--file", "file", "--accepted", "--json")), &sent))
+	l.check(json.Unmarshal([]byte(l.word("recv", "bob", "--count", "1", "--json")), &read))
+	if sent.Hash != read.ID {
+		l.Errorf("it was sent as %s, and read as %s", sent.Hash, read.ID)
+	}
+}
+
+func sentLinesAreNotCalledRefused(l *live) {
+	tooLong := strings.Repeat("x", 70_000) + "\n"
+	l.lanternet(4, tooLong, "send", "bob", "--lines")
+	l.lanternet(1, "one\n"+tooLong, "send", "bob", "--lines")
+}

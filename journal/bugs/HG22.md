@@ -1,0 +1,15 @@
+# HG22. One stuck message withheld the receipts of all others
+
+State: fixed.
+
+**Found by.** An independent test of the commands.
+
+**How it showed.** With one saved message to a recipient who had blocked it, `send --resume --receipt` wrote nothing, though its own file was delivered.
+
+**Cause.** The resume ended at the first message that failed.
+
+**Fix.** It goes on with the other recipients' messages, and writes a receipt that has come whatever else is pending. The exit code still tells of the stuck message.
+
+**Test.** `TestWhatCommandsWrite/each_receipt_goes_to_its_own_file`, in `internal/livetest`.
+
+**Cost.** None.
