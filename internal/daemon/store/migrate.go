@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/successor"
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
@@ -20,7 +21,7 @@ type migration func(kv.Store)
 // migrations are by the format that they start from.
 var migrations = map[int]migration{
 	// Format 3 adds kinds of outbox that format 2 cannot read, and spells all others as before.
-	2: func(kv.Store) {},
+	2: successor.NoteFirstRule,
 	3: stream.DropVoidParts,
 	4: stream.RebuildPasts,
 	// Format 6 adds tallies, and outboxes that end while in doubt.

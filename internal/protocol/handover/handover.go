@@ -30,7 +30,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/protocol/term"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -275,8 +274,8 @@ func (h *Handover) decide(value []byte) {
 
 // outcome reads a decided value.
 func (h *Handover) outcome(value []byte) (*successor.Proposal, *chain.Statement, []*chain.Census, error) {
-	p := new(successor.Proposal)
-	if err := wire.Decode(value, p); err != nil {
+	p, err := successor.Decided(value, h.env.Store)
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	statement, censuses, err := p.Outcome(h.env.Net, h.term.Trusted, h.term.Census)

@@ -56,7 +56,7 @@ type examination struct {
 func (r *reviewer) review(_ time.Time, value []byte) bool {
 	t, hash := r.term, quorum.Hash(sha256.Sum256(value))
 	var p successor.Proposal
-	if wire.Decode(value, &p) != nil {
+	if wire.Decode(value, &p) != nil || p.Rule != successor.PresentRule {
 		return false
 	}
 	sound, judged := r.judged[hash]

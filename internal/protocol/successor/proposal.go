@@ -30,6 +30,7 @@ const (
 // Proposal is what members agree on. Its successor is only evidence: the statement
 // follows from it by a fixed rule, so a proposer cannot choose who sits.
 type Proposal struct {
+	Rule   Rule
 	Kind   chain.Kind
 	Birth  time.Time
 	Joins  []peer.Join
@@ -50,7 +51,7 @@ type Proposal struct {
 
 // Code implements the canonical encoding.
 func (p *Proposal) Code(c *wire.Coder) {
-	wire.Small(c, &p.Kind, chain.LastKind)
+	p.codeKind(c)
 	c.Time(&p.Birth)
 	wire.List(c, &p.Joins, MaxJoins)
 	wire.List(c, &p.Leaves, chain.MaxNodes)
@@ -227,7 +228,10 @@ func (p *Proposal) displaced(n *chain.Network, census *chain.Census, gone []quor
 		tickets = append(tickets, p.Joins[i].Ticket)
 	}
 	staying := slices.DeleteFunc(census.Nodes(), func(node chain.Node) bool { return slices.Contains(gone, node.Key) })
-	return ticket.Displaced(ticket.WithFounders(n, staying), n.Params.MinSeats, tickets)
+	if p.Rule != firstRule {
+		staying = ticket.WithFounders(n, staying)
+	}
+	return ticket.Displaced(staying, n.Params.MinSeats, tickets)
 }
 
 // Outcome returns the statement that follows from p, and the census of each key that it makes.
@@ -330,6 +334,7 @@ func (p *Proposal) replace(
 		return next, ok && len(members)+len(reserves) >= n.Params.SplitSeats && len(next.Members) >= n.Params.MinSeats
 	}
 	gone = slices.DeleteFunc(gone, func(node quorum.PublicKey) bool { return !key.Roster.Has(node) })
+	floorless := p.Rule == firstRule && prefix.Len() == 0
 	for going := len(gone); going >= 0; going-- {
 		members := stay(census.Members, gone[:going])
 		next, ok := p.seat(n, key.Roster, members, reserves)
@@ -338,7 +343,7 @@ func (p *Proposal) replace(
 		}
 		unready := func(node chain.Node) bool { return !p.HasReady(node.Key) }
 		relief := slices.DeleteFunc(slices.Clone(next.Members[len(members):]), unready)
-		if going == 0 || len(members)+len(relief) >= n.Params.Floor(prefix) {
+		if going == 0 || floorless || len(members)+len(relief) >= n.Params.Floor(prefix) {
 			return next, true
 		}
 	}
