@@ -57,7 +57,7 @@ type Cosignature struct {
 // NewCosignature signs a root with an anchor's key.
 func NewCosignature(n *Network, anchor *quorum.Secret, root quorum.Hash, now time.Time) Cosignature {
 	w := Cosignature{Time: Millis(now)}
-	w.Endorsement = Endorsement{anchor.Public(), n.Sign(anchor, w.digest(n, root))}
+	w.Endorsement = Endorsement{anchor.Public(), n.Sign(anchor, w.digest(n, cosigning, root))}
 	return w
 }
 
@@ -67,13 +67,20 @@ func (w *Cosignature) Code(c *wire.Coder) {
 	w.Endorsement.Code(c)
 }
 
-func (w *Cosignature) digest(n *Network, root quorum.Hash) quorum.Hash {
-	return n.Digest("cosignature", &root, timeValue(&w.Time))
+// Anchors sign for the first purpose. The second marks a stamp as older than their upgrade: see Stamp.Former.
+const cosigning, formerCosigning quorum.Purpose = "cosignature-2", "cosignature"
+
+func (w *Cosignature) digest(n *Network, purpose quorum.Purpose, root quorum.Hash) quorum.Hash {
+	return n.Digest(purpose, &root, timeValue(&w.Time))
+}
+
+func (w *Cosignature) signed(n *Network, purpose quorum.Purpose, root quorum.Hash) bool {
+	return n.Signed(w.Key, w.digest(n, purpose, root), w.Signature)
 }
 
 // Saw reports whether w is signed for a root. Its key need not be an anchor's.
 func (w *Cosignature) Saw(n *Network, root quorum.Hash) bool {
-	return n.Signed(w.Key, w.digest(n, root), w.Signature)
+	return w.signed(n, cosigning, root) || w.signed(n, formerCosigning, root)
 }
 
 // Stamp is the anchors' word that a digest existed by some time.

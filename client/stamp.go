@@ -133,6 +133,8 @@ func (c *Client) groupsOf(dossiers []*Dossier) [][]*Dossier {
 			need = d.Stamp.Stamp.ID(c.network, d.digest(c.network))
 		} else if len(d.Pages) > 0 {
 			need = d.digest(c.network)
+		} else if d.lacksFounders(c.network) {
+			need = wire.Sum(need[:], &d.Receipt.Attestation.Certificate.Signers)
 		}
 		groups[need] = append(groups[need], d)
 	}
@@ -150,7 +152,7 @@ func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 			return err
 		}
 	}
-	finding, err := p.Verify(c.revised(nil))
+	finding, err := verifyAsking(ctx, c, &p, c.revised(nil))
 	if err != nil {
 		return err
 	}
@@ -159,6 +161,7 @@ func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 	}
 	for _, d := range group {
 		d.Network, d.Key, d.Revisions, d.Pages, d.Made = p.Network, p.Key, p.Revisions, p.Pages, p.Made
+		d.Founders = p.Founders
 	}
 	return nil
 }

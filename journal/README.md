@@ -17,6 +17,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Joint certificates](joint-certificates.md)
 - [A stranger's certificate](strangers-certificates.md)
 - [Which scheme the summed signatures follow](summed-signatures.md)
+- [Keeping founders out of plain sums](founders-sums.md)
 - [Old keys, and a verifier that they cannot fool](long-range-attacks.md)
 - [How links travel](proofs.md)
 - [Links from live keys need no trail](following.md)

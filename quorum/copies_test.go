@@ -38,7 +38,7 @@ func TestCopiesOfAProcessDoNotGiveItsKeyAway(t *testing.T) {
 		{"control, all the other signers are hostile", 0b0111, 0b0110, false, true},
 	} {
 		for _, d := range []Domain{{Scheme: Ed25519()}, Domain{Scheme: Ed25519()}.Summed()} {
-			scheme := d.Scheme.(curve)
+			scheme := curveOf(d)
 			nonce, commitment := scheme.NewNonce(victim)
 			var answers [3]answer
 			given := 0
@@ -75,7 +75,7 @@ func TestCopiesOfAProcessDoNotGiveItsKeyAway(t *testing.T) {
 func TestASignerThatLiesOfItsMasksTakesOneOtherWithIt(t *testing.T) {
 	secrets, roster := someSigners(7)
 	d := Domain{Scheme: Ed25519()}.Summed()
-	scheme := d.Scheme.(curve)
+	scheme := curveOf(d)
 	for liar := range secrets {
 		nonces, commitments := make([]*Nonce, len(secrets)), make([]Commitment, len(secrets))
 		for seat, secret := range secrets {
@@ -103,7 +103,7 @@ func TestKeysThatLeakLaterDoNotUnmaskACopiedNode(t *testing.T) {
 	secrets, roster := someSigners(4)
 	exchangePads(secrets, roster)
 	d := Domain{Scheme: Ed25519()}.Summed()
-	scheme, victim := d.Scheme.(curve), secrets[0]
+	scheme, victim := curveOf(d), secrets[0]
 	nonce, commitment := scheme.NewNonce(victim)
 	var kept [3]answer
 	for i := range kept {

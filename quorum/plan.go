@@ -37,13 +37,13 @@ type Joint struct {
 
 // NewJoint starts an attempt, unless the plan names a seat that is not there or the scheme cannot sign jointly.
 func (d Domain) NewJoint(roster Roster, plan Plan, digest Hash) (*Joint, bool) {
-	cosigner, ok := d.Cosigner()
 	keys := roster.Members(plan.Signers)
+	cosigner, signed, ok := d.For(keys, digest)
 	if !ok || len(keys) != plan.Signers.Len() {
 		return nil, false
 	}
 	return &Joint{
-		cosigner: cosigner, session: Session{Signers: keys, Combined: plan.Combined, Digest: d.JointDigest(keys, digest)},
+		cosigner: cosigner, session: Session{Signers: keys, Combined: plan.Combined, Digest: signed},
 		roster: roster, signers: plan.Signers, shares: make([]Share, len(keys)),
 	}, true
 }
@@ -121,12 +121,12 @@ func (j *Joint) Wrong(commitments []Commitment) (wrong Seats) {
 // roster can make, for a caller that holds all their secrets. It draws nothing at random.
 func (d Domain) CertifyFor(secrets []*Secret, digest Hash) Certificate {
 	cert := Certificate{Signers: 1<<len(secrets) - 1}
-	if cosigner, ok := d.Cosigner(); ok {
-		keys := make([]PublicKey, len(secrets))
-		for i, secret := range secrets {
-			keys[i] = secret.Public()
-		}
-		cert.Joint, cert.Signatures = true, []Signature{cosigner.SignForAll(secrets, d.JointDigest(keys, digest))}
+	keys := make([]PublicKey, len(secrets))
+	for i, secret := range secrets {
+		keys[i] = secret.Public()
+	}
+	if cosigner, signed, ok := d.For(keys, digest); ok {
+		cert.Joint, cert.Signatures = true, []Signature{cosigner.SignForAll(secrets, signed)}
 		return cert
 	}
 	for _, secret := range secrets {

@@ -30,7 +30,7 @@ func TestARogueNonceGivesAGoodCertificateOrNamesItsAuthor(t *testing.T) {
 		attacks = append(attacks, func(own, _ Commitment) Commitment { return shift(own, small) })
 	}
 	for _, d := range []Domain{{Scheme: Ed25519()}, Domain{Scheme: Ed25519()}.Summed()} {
-		cosigner, _ := d.Cosigner()
+		cosigner := curveOf(d)
 		for i, attack := range attacks {
 			nonces, commitments := make([]*Nonce, len(secrets)), make([]Commitment, len(secrets))
 			for seat, secret := range secrets {

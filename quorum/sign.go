@@ -171,7 +171,9 @@ type Purpose string
 type Domain struct {
 	ID     Hash
 	Scheme Scheme
-	summed bool // see Summed
+	// Unproven are the keys that can have a seat without a proof of possession.
+	Unproven Roster
+	summed   bool // see Summed
 }
 
 // Digest hashes "lanternet/1/" and the purpose, as one string, then the

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
@@ -17,36 +18,42 @@ const cachedPlainSums = 256
 // Summed returns the domain in which a joint key is the plain sum of the signers' keys. That is far
 // less work for a verifier that has not met them before.
 //
-// One key could then be chosen to cancel the others. So it is sound only for a roster
-// that is known to be genuine, and whose members were each admitted on a proof of possession.
+// One key could then be chosen to cancel the others. So the plain sum is sound only for a roster that is known to be
+// genuine, and for signers that were each admitted on a proof of possession. Any other signers keep MuSig2: see For.
 //
 // Keys are added as in SpeedyMuSig (Crites, Komlo and Maller, ePrint 2021/1375), and nonces as in MuSig2.
 // No published proof covers that mixture: docs/security.md says exactly how it differs from each.
 func (d Domain) Summed() Domain {
-	if cosigner, ok := d.Cosigner(); ok {
-		d.Scheme, d.summed = cosigner.Summed(), true
-	}
+	d.summed = true
 	return d
 }
 
-func (c curve) Summed() Scheme {
-	c.summed = true
-	return c
-}
-
-// JointDigest returns what some keys sign jointly, to certify a digest. A plain sum does not fix whose
-// it is, since hostile keys can add up to nothing, so the signers are named in what they sign. That also
-// puts them in the nonces' coefficient b, as FROST3 does. MuSig2's joint key already names them.
-func (d Domain) JointDigest(signers []PublicKey, digest Hash) Hash {
-	if !d.summed {
-		return digest
+// For returns the scheme by which some keys sign jointly, and what they sign to certify a digest. It fails if the
+// domain's scheme cannot sign jointly. No key of d.Unproven enters a plain sum.
+//
+// A plain sum does not fix whose it is, since hostile keys can add up to nothing, so the signers are named in what they
+// sign. That also puts them in the nonces' coefficient b, as FROST3 does. MuSig2's joint key already names them.
+func (d Domain) For(signers []PublicKey, digest Hash) (Cosigner, Hash, bool) {
+	cosigner, able := d.Cosigner()
+	if !able || !d.SumsPlainly(signers) {
+		return cosigner, digest, able
 	}
 	const tag = "lanternet/1/summed"
 	text := append(make([]byte, 0, len(tag)+(MaxSeats+1)*len(digest)), tag...)
 	for i := range signers {
 		text = append(text, signers[i][:]...)
 	}
-	return sha256.Sum256(append(text, digest[:]...))
+	return cosigner.Summed().(Cosigner), sha256.Sum256(append(text, digest[:]...)), true
+}
+
+// SumsPlainly reports whether the joint key of some signers is their plain sum.
+func (d Domain) SumsPlainly(signers []PublicKey) bool {
+	return d.summed && !slices.ContainsFunc(signers, d.Unproven.Has)
+}
+
+func (c curve) Summed() Scheme {
+	c.summed = true
+	return c
 }
 
 // Sound reports whether a key could be an honest node's: a point of the group's prime order, in its one

@@ -82,9 +82,22 @@ func TestAKeyThatCancelsOthersHasNoProofOfPossession(t *testing.T) {
 	}
 	keys[0] = PublicKey(rogue.Bytes())
 	forged := &Certificate{Signers: 0b111, Joint: true, Signatures: []Signature{d.Sign(secrets[0], Hash{1})}}
-	named := &Certificate{Signers: 0b111, Joint: true, Signatures: []Signature{d.Sign(secrets[0], d.Summed().JointDigest(keys, Hash{1}))}}
+	_, naming, _ := d.Summed().For(keys, Hash{1})
+	named := &Certificate{Signers: 0b111, Joint: true, Signatures: []Signature{d.Sign(secrets[0], naming)}}
 	if d.Summed().Verify(keys, Hash{1}, named) != nil || d.Verify(keys, Hash{1}, forged) == nil {
 		t.Error("the forgery should pass as a plain sum, and only so")
+	}
+	wary := Domain{Scheme: d.Scheme, Unproven: keys[:1]}.Summed()
+	stated := d.Summed().StateKey(keys, *named)
+	batched, _ := wary.AsSigned(keys, Hash{1}, named)
+	for way, passes := range map[string]bool{
+		"alone":      wary.Verify(keys, Hash{1}, named) == nil,
+		"stated":     wary.Verify(keys, Hash{1}, &stated) == nil,
+		"in a batch": wary.AllSigned([]Signed{batched}),
+	} {
+		if passes {
+			t.Errorf("a plain sum with an unproven key passes %s", way)
+		}
 	}
 	if d.Possessed(keys[0], Hash{1}, d.Sign(secrets[0], Hash{1})) || !d.Possessed(keys[1], Hash{1}, d.Sign(secrets[1], Hash{1})) {
 		t.Error("the forger's key has a proof, or an honest one has none")
@@ -140,7 +153,7 @@ func BenchmarkSigner(b *testing.B) {
 	for _, addsUp := range []bool{false, true} {
 		b.Run(fmt.Sprint("adds up=", addsUp), func(b *testing.B) {
 			d := Domain{Scheme: Ed25519()}.Summed()
-			cosigner, _ := d.Cosigner()
+			cosigner := curveOf(d)
 			commitments := make([]Commitment, len(keys))
 			for i, secret := range secrets {
 				_, commitments[i] = cosigner.NewNonce(secret)
@@ -173,7 +186,7 @@ func BenchmarkStranger(b *testing.B) {
 			if c.summed {
 				d = d.Summed()
 			}
-			cert, scheme := d.CertifyFor(secrets, Hash{1}), d.Scheme.(curve)
+			cert, scheme := d.CertifyFor(secrets, Hash{1}), curveOf(d)
 			for b.Loop() {
 				scheme.sums.values, scheme.plainSums.values, scheme.points.values = nil, nil, nil
 				if d.TakeHint(keys, c.hint); d.Verify(keys, Hash{1}, &cert) != nil {
@@ -182,4 +195,10 @@ func BenchmarkStranger(b *testing.B) {
 			}
 		})
 	}
+}
+
+// curveOf returns the scheme by which proven keys sign jointly in a domain.
+func curveOf(d Domain) curve {
+	cosigner, _, _ := d.For(nil, Hash{})
+	return cosigner.(curve)
 }

@@ -29,6 +29,11 @@ func (b *Builder) CertifySummed(roster quorum.Roster, signers int, digest quorum
 	return b.Network.Summed().CertifyFor(b.secretsOf(roster[:signers]), digest)
 }
 
+// CertifyPlainly is CertifySummed under the plain sum, even if a founder signs.
+func (b *Builder) CertifyPlainly(roster quorum.Roster, signers int, digest quorum.Hash) quorum.Certificate {
+	return quorum.Domain{Scheme: b.Network.Scheme}.Summed().CertifyFor(b.secretsOf(roster[:signers]), digest)
+}
+
 func (b *Builder) secretsOf(members quorum.Roster) []*quorum.Secret {
 	secrets := make([]*quorum.Secret, len(members))
 	for seat, member := range members {

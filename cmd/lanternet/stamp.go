@@ -90,6 +90,9 @@ func readReceipt(network *chain.Network, path string) (*client.Dossier, error) {
 	if err == nil {
 		_, err = dossier.Verify(network)
 	}
+	if errors.Is(err, client.ErrUnprovenFounders) {
+		return dossier, nil // their proofs come with the stamp
+	}
 	if err == nil && dossier.Receipt == nil {
 		err = errors.New("it is the evidence of a fork, which does not expire")
 	}
@@ -138,6 +141,11 @@ func (h *home) stamp(ctx context.Context, paths []string) error {
 	short := 0
 	for i, d := range dossiers {
 		finding, err := d.Verify(network)
+		if errors.Is(err, client.ErrUnprovenFounders) {
+			h.progress("%s: %v", paths[i], err)
+			short++
+			continue
+		}
 		if file := d.File(); err == nil && !bytes.Equal(file, before[i]) {
 			err = node.ReplaceFile(paths[i], file)
 		}

@@ -365,7 +365,7 @@ func jointLinks(s *stage) {
 	try("three that name a seat that is not there", named(good, 0b10111))
 	try("nobody", named(good, 0))
 	try("by the next roster", s.CertifyJointly(next.Roster, 3, digest))
-	try("three, under the plain sum of their keys", s.CertifySummed(old.Roster, 3, digest))
+	try("three, under the plain sum of their keys", s.CertifyPlainly(old.Roster, 3, digest))
 	s.show("three of four", accepted, links(chain.Link{Statement: statement, Certificate: good}))
 	s.show("the same link as a list is no rival", accepted, links(s.Last()))
 	s.reported()
@@ -389,6 +389,7 @@ func jointMail(s *stage) {
 		return proof
 	}
 	s.refuse("a trail of vouches signed as links would be", invalid, signed(s.CertifyJointly))
+	s.refuse("a trail with a founder in a plain sum", invalid, signed(s.CertifyPlainly))
 	s.second(key)
 	s.show("a trail of joint vouches", accepted, signed(s.CertifySummed))
 	stream, position := letter(s)

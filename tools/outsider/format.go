@@ -138,7 +138,7 @@ func loadNetwork(file []byte) {
 	born := uint64(f.Founded.UnixMilli())
 	network.ID = H{}
 	network.ID = digest("network", spec.Text(f.Name), params, spec.Uint(born), c.enc(), terms)
-	n.Revision = digest("revision", terms)
+	n.Revision, n.Founders = digest("revision", terms), c.roster()
 	n.first = network.Named(Key{Birth: born, Roster: c.roster(), Census: digest("census", c.enc())})
 }
 

@@ -91,7 +91,7 @@ export function soundKey(key: Hex): boolean {
   return point.toHex() === key && !point.isSmallOrder() && point.isTorsionFree();
 }
 
-/** How signers' keys make a joint key: with MuSig2's coefficients, or, for a vouch or an attestation, without. */
+/** How signers' keys make a joint key: with MuSig2's coefficients, or without: see checkSummed. */
 export type Sum = "weighted" | "plain";
 
 /** The sum of keys, or nothing if one of them is not a point. */
@@ -115,6 +115,15 @@ export function signedJointly(keys: Hex[], digest: Hex, signature: Hex, stated?:
   if (stated === undefined) return signedBy(key, signed, signature);
   const pointOf = (spelled: Hex) => ed25519.Point.fromBytes(hex.decode(spelled), true);
   return signedBy(stated, signed, signature) && pointOf(stated).subtract(pointOf(key)).isSmallOrder();
+}
+
+/** Checks a vouch's or an attestation's certificate. A founder has proved no possession, so it enters no plain sum. */
+export function checkSummed(
+  { founders }: { founders: { members: { key: Hex }[] } },
+  certificate: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster),
+): void {
+  const founderSigns = founders.members.some(({ key }) => certificate.signers.includes(roster.indexOf(key)));
+  checkCertificate(certificate, roster, digest, needed, founderSigns ? "weighted" : "plain");
 }
 
 export function checkCertificate({ signers, joint, key, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster), sum: Sum = "weighted"): void {

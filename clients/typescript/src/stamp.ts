@@ -32,14 +32,24 @@ const idOf = (network: Network, leaf: Hex, { path, cosignatures }: Stamp): Hex =
 const backs = ({ anchors, threshold }: Terms, signed: { key: Hex }[]): boolean =>
   anchors.filter(({ signer }) => signed.some(({ key }) => key === signer)).length >= threshold;
 
+/** Anchors sign for the first purpose. The second marks a stamp as older than their upgrade to wire format 3. */
+const [cosigning, formerCosigning] = ["cosignature-2", "cosignature"];
+
+const cosigned = (network: Network, purpose: string, root: Hex, { time, key, signature }: Stamp["cosignatures"][0]) =>
+  signedBy(key, digest(network.id, purpose, Cosigned, { root, time }), signature);
+
+/** Whether all of a stamp's signers ran a program that put founders' keys into plain sums. */
+export const isFormer = (network: Network, leaf: Hex, { path, cosignatures }: Stamp): boolean =>
+  cosignatures.every((each) => cosigned(network, formerCosigning, rootOf(network, leaf, path), each));
+
 /** Returns a stamp's ID, its time, its end and the last revision that backs it, or throws an InvalidError. */
 function checkStamp(network: Network, leaf: Hex, stamp: Stamp) {
   const root = rootOf(network, leaf, stamp.path);
   const backers = network.revisions.filter((revision) => backs(revision, stamp.cosignatures));
   must(backers.length > 0, "too few anchors have signed the stamp");
-  for (const { time, key, signature } of stamp.cosignatures) {
-    const cosigned = digest(network.id, "cosignature", Cosigned, { root, time });
-    must(signedBy(key, cosigned, signature), "the stamp is for something else");
+  for (const each of stamp.cosignatures) {
+    const saw = [cosigning, formerCosigning].some((purpose) => cosigned(network, purpose, root, each));
+    must(saw, "the stamp is for something else");
   }
   return {
     id: idOf(network, leaf, stamp),

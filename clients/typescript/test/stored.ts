@@ -1,9 +1,9 @@
 // The application with which internal/livetest/stored writes and opens a store.
 // It is device DEVICE of two of the identity "tess", and keeps its store in the directory tessDEVICE.
 //
-// Usage: stored.js DEVICE (take COUNT | drain | flush | send TO WORD | post TO FILE | verify FILE PAYLOAD TO)
+// Usage: stored.js DEVICE (take COUNT | drain | flush | send TO WORD | post TO FILE | stamp FILE | verify FILE PAYLOAD TO)
 
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { directoryStore } from "../src/directory.js";
 import { Client, Identity, parseNetwork, verifyReceiptFile } from "../src/index.js";
 
@@ -40,6 +40,10 @@ function sendOnSignals(client: Client, to: string, word: string): void {
 
 if (verb === "verify") {
   await verifyReceiptFile(network, await readFile(args[0]!, "utf8"), { payload: await readFile(args[1]!), to: args[2]! });
+} else if (verb === "stamp") {
+  const client = await Client.open({ network, identity: new Identity(), reader: "onlooker" });
+  await writeFile(args[0]!, await client.stamp(await readFile(args[0]!, "utf8")));
+  await client.close();
 } else if (verb === "send") {
   sendOnSignals(await open(), args[0]!, args[1]!);
 } else if (verb === "post") {

@@ -265,7 +265,9 @@ func (s server) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	if err != nil {
 		return nil, err
 	}
-	return convert.EncodeStatus(&status), nil
+	response := convert.EncodeStatus(&status)
+	response.Possession = s.sign(func(n *chain.Network) quorum.Hash { return chain.PossessionDigest(n, status.Node.Key) })
+	return response, nil
 }
 
 func (s server) History(ctx context.Context, r *pb.HistoryRequest) (*pb.HistoryResponse, error) {

@@ -23,8 +23,9 @@ const Deadline = 30 * time.Second
 
 // Record is all that a run, or one host's share of it, has to show.
 type Record struct {
-	Network quorum.Hash
-	Params  chain.Params
+	Network  quorum.Hash
+	Params   chain.Params
+	Founders quorum.Roster
 	// Roots are the keys that the run was seeded with, and Steps are the links
 	// that honest nodes accepted, in any order.
 	Roots []chain.Key

@@ -21,6 +21,9 @@ func (r *Record) Saved(serving []chain.Ref, problems []string, zero, end time.Ti
 		ID: spec.Hash(r.Network), Lifetime: ms(r.Params.Lifetime), Grace: ms(r.Params.Grace), Skew: ms(r.Params.Skew),
 		MinSeats: r.Params.MinSeats, MaxSeats: r.Params.MaxSeats,
 	}}}
+	for _, founder := range r.Founders {
+		all[0].Network.Founders = append(all[0].Network.Founders, spec.Hash(founder))
+	}
 	show := func(what string, b []byte) { all = append(all, judge.Event{What: what, At: end, Bytes: b}) }
 	for _, key := range r.Roots {
 		show(judge.Root, wire.Encode(&key))

@@ -70,7 +70,7 @@ func tableMutants() []mutant {
 		nodes("TestASyncTakesNoReceipt"), "dropped an accepted",
 	}, {
 		"a restarted member that takes all that the table admits", "internal/protocol/repair/evidence.go",
-		"!ec.atlas.Table.Fresh(evidence.Key, ec.env.Now)", "false",
+		"!ec.atlas.Fresh(evidence, ec.env.Now)", "false",
 		machines("TestARestartedMemberTakesNoReceipt"), "holds 0 messages",
 	}, {
 		"a background sync that takes a new branch from an expired key of the table", "internal/protocol/table/admit.go",

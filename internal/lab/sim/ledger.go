@@ -263,8 +263,8 @@ func certified(d quorum.Domain, roster quorum.Roster, digest quorum.Hash, cert *
 }
 
 func signed(d quorum.Domain, signers []quorum.PublicKey, digest quorum.Hash, cert *quorum.Certificate) bool {
-	if cosigner, _ := d.Cosigner(); cert.Joint {
-		return len(cert.Signatures) == 1 && cosigner.VerifyJoint(d.JointDigest(signers, digest), signers, cert.Signatures[0])
+	if cosigner, joint, _ := d.For(signers, digest); cert.Joint {
+		return len(cert.Signatures) == 1 && cosigner.VerifyJoint(joint, signers, cert.Signatures[0])
 	}
 	return len(signers) == len(cert.Signatures) && d.Scheme.Verify(digest, signers, cert.Signatures)
 }

@@ -74,6 +74,7 @@ func New(plan *workload.Plan, g *genesis.Genesis, options Options, summary *repo
 		summary.Stretches = append(summary.Stretches, report.Stretch{Name: s.Name, First: report.WindowAt(s.At.Duration())})
 	}
 	t.record = check.Record{Network: g.Network.ID, Params: g.Network.Params, Host: summary.Host, Hosts: summary.Hosts}
+	t.record.Founders = g.Network.Genesis().Roster
 	t.seedSections()
 	t.seedAudit()
 	return t

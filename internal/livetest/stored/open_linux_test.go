@@ -32,12 +32,22 @@ func unpack(t *testing.T, programs, name string) *site {
 // opensWhole checks what TestMake has left, by what its users are told.
 func (s *site) opensWhole() {
 	s.step("receipt file", func(s *site) {
-		s.run("verify", "receipt.json", "--payload", "large", "--to", "bob")
-		s.must(s.typescript("1", "verify", "receipt.json", "large", s.identity("bob")))
+		if strings.Contains(s.read("receipt.json"), `"stamp":"`) {
+			s.showsLarge("receipt.json")
+		} else {
+			s.exits(9, s.lanternet("verify", "receipt.json")) // until its signers have proved possession
+		}
 	})
 	// The second start opens what the first has migrated, after a crash.
 	s.restartNodes(8, 4)
 	s.restartNodes(8, 4)
+	s.step("receipt file, stamped by each client", func(s *site) {
+		s.write("copy.json", s.read("receipt.json"))
+		s.run("stamp", "receipt.json")
+		s.showsLarge("receipt.json")
+		s.must(s.typescript("1", "stamp", "copy.json"))
+		s.showsLarge("copy.json")
+	})
 	s.step("pending mail of send", (*site).sendResumes)
 	s.step("pending mail of TypeScript", func(s *site) { s.must(s.typescript("1", "flush")) })
 	s.step("gateway", (*site).gatewayKnowsItsKeys)
@@ -45,6 +55,11 @@ func (s *site) opensWhole() {
 	s.step("rules", (*site).rulesHold)
 	s.step("devices", (*site).devicesGoOn)
 	s.step("TypeScript devices", (*site).typescriptDevicesGoOn)
+}
+
+func (s *site) showsLarge(receipt string) {
+	s.run("verify", receipt, "--payload", "large", "--to", "bob")
+	s.must(s.typescript("1", "verify", receipt, "large", s.identity("bob")))
 }
 
 func (s *site) same(what, got, want string) {

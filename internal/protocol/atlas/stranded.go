@@ -27,7 +27,7 @@ func (a *Atlas) Stranded(expired *mail.Attestation) error {
 	if i < 0 || expired.Provisional {
 		return errNotStranded
 	}
-	return a.certified(keys[i], expired)
+	return a.doubtful(keys[i], expired)
 }
 
 // displaces reports whether an attestation is a neighbour's, for a source that is known here to have a live key.

@@ -14,7 +14,7 @@ func (a *Atlas) Admits(attestation *mail.Attestation) error {
 	if err != nil {
 		return err
 	}
-	return a.evident(key, attestation)
+	return a.doubtful(key, attestation)
 }
 
 // evident is certified for the far end's evidence, which may be a neighbour's in place of the source's.

@@ -42,7 +42,7 @@ func TestAReceiptInAFrameOfOthersIsJudgedByItself(t *testing.T) {
 			certificate.Signers = certificate.Signers.With(len(s))
 			return certificate
 		},
-		"signed as a link would be": w.CertifyFor,
+		"under the plain sum of founders' keys": quorum.Domain{ID: w.ID, Scheme: w.Scheme}.Summed().CertifyFor,
 	} {
 		good, forged := release(w.Summed().CertifyFor), release(forge)
 		_, proposal := propose()

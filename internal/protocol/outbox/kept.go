@@ -91,7 +91,8 @@ func (c *coordinator) renewLarge(d *pendingDelivery) {
 // can be had, and reports whether it could. What is too large for an offer goes by the relays, one outbox in a turn.
 func (c *coordinator) carryKept(d *pendingDelivery) bool {
 	a := c.Ledger.Get(mail.Outbox, d.stream).Certificate
-	return a != nil && c.Atlas.Counts(a.Key) && c.carryWith(d, a)
+	counts := a != nil && c.Atlas.Counts(a.Key) && !c.Atlas.FoundersSum(a)
+	return counts && c.carryWith(d, a)
 }
 
 func (c *coordinator) carryWith(d *pendingDelivery, a *mail.Attestation) bool {

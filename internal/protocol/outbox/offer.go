@@ -43,7 +43,8 @@ func (v *view) bestCertificate(d *pendingDelivery) *mail.Attestation {
 	case !v.offerable(d, d.shared) || v.Atlas.Attested(d.shared) != nil:
 		d.shared = nil
 	}
-	if stored := v.Ledger.Get(mail.Outbox, d.stream).Certificate; d.shared == nil && v.offerable(d, stored) {
+	stored := v.Ledger.Get(mail.Outbox, d.stream).Certificate
+	if d.shared == nil && v.offerable(d, stored) && !v.Atlas.FoundersSum(stored) {
 		return stored
 	}
 	return d.shared

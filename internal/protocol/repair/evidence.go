@@ -173,5 +173,5 @@ func (ec *evidenceChecker) admit(c *Copy, w *want, a *mail.Attestation) error {
 // weighed first.
 func (ec *evidenceChecker) lapsed(c *Copy, evidence *mail.Attestation) bool {
 	careful := c.bestEffort() || c.Purpose == CatchUp && evidence.Box == mail.Inbox
-	return careful && !ec.atlas.Table.Fresh(evidence.Key, ec.env.Now)
+	return careful && !ec.atlas.Fresh(evidence, ec.env.Now)
 }

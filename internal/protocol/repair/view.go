@@ -75,14 +75,14 @@ func (v *view) soon() time.Time { return v.after(leadersMargin) }
 // fresh reports whether the ledger has evidence for a record's attested mark, under a key that is live at some time.
 func (v *view) fresh(record *stream.Record, at time.Time) bool {
 	a := v.evidenceFor(record)
-	return a != nil && v.atlas.Table.Fresh(a.Key, at)
+	return a != nil && v.atlas.Fresh(a, at)
 }
 
 // hasLapsed reports whether the ledger has evidence for a record's attested mark, under a key that is not fresh at some
 // time.
 func (v *view) hasLapsed(record *stream.Record, at time.Time) bool {
 	a := v.evidenceFor(record)
-	return a != nil && !v.atlas.Table.Fresh(a.Key, at)
+	return a != nil && !v.atlas.Fresh(a, at)
 }
 
 // inDoubt reports whether a record's attested mark may, at some time, rest on a key that has expired.
@@ -111,5 +111,5 @@ func (v *view) weak(record *stream.Record, at time.Time) bool {
 
 // settles reports whether a receipt, which may be nil, ends a doubt.
 func (v *view) settles(receipt *mail.Attestation) bool {
-	return receipt != nil && !receipt.Full && v.atlas.Table.Fresh(receipt.Key, v.after(finalMargin))
+	return receipt != nil && !receipt.Full && v.atlas.Fresh(receipt, v.after(finalMargin))
 }

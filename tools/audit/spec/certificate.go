@@ -7,6 +7,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 
 	ed "filippo.io/edwards25519"
@@ -46,8 +47,18 @@ type keySum int
 
 const (
 	weighted keySum = iota // MuSig2's: for links, checkpoints and tables
-	plain                  // for attestations and vouches
+	plain                  // for attestations and vouches, unless a founder signs
 )
+
+// attesting returns how the keys of an attestation's or a vouch's signers add up.
+func (k *Key) attesting(c Certificate) keySum {
+	for _, member := range seated(k.Roster, uint64(c.Seats)) {
+		if slices.Contains(k.network.Founders, member) {
+			return weighted
+		}
+	}
+	return plain
+}
 
 // good reports whether enough members of a roster have signed a digest.
 func (c Certificate) good(roster []Hash, enough int, digest Hash, sum keySum) bool {

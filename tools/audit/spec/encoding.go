@@ -31,6 +31,7 @@ type Network struct {
 	ID                    Hash
 	Lifetime, Grace, Skew uint64
 	MinSeats, MaxSeats    int
+	Founders              []Hash `json:",omitempty"`
 
 	// The ID of the first revision, its anchors' signers, and how many must sign. Later revisions are not taken.
 	Revision  Hash   `json:",omitzero"`

@@ -160,7 +160,7 @@ func (a Attestation) SignedBy(k *Key, reader bool) bool {
 		enough = Witnesses(len(k.Roster))
 	}
 	signed := func(purpose string) bool {
-		return a.Cert.good(k.Roster, enough, k.network.Digest(purpose, k.ID[:], a.root[:]), plain)
+		return a.Cert.good(k.Roster, enough, k.network.Digest(purpose, k.ID[:], a.root[:]), k.attesting(a.Cert))
 	}
 	switch {
 	case k.Ref != a.Key, !k.Prefix.Contains(owner), reader && a.provisional:

@@ -77,7 +77,7 @@ func (d *Decoder) vouch() Vouch {
 
 // Good reports whether a quorum has signed a vouch.
 func (v Vouch) Good() bool {
-	return v.By.certifies(v.cert, v.By.network.Digest("vouch", v.By.ID[:], v.For.Encode()), plain)
+	return v.By.certifies(v.cert, v.By.network.Digest("vouch", v.By.ID[:], v.For.Encode()), v.By.attesting(v.cert))
 }
 
 // Checkpoint is the word of the anchors of the revision Under for a key.

@@ -2087,6 +2087,7 @@ type StatusResponse struct {
 	StoredBoxes    uint64                 `protobuf:"varint,50,opt,name=stored_boxes,json=storedBoxes,proto3" json:"stored_boxes,omitempty"` // outboxes and inboxes
 	Lacks          string                 `protobuf:"bytes,51,opt,name=lacks,proto3" json:"lacks,omitempty"`                                 // what the node has yet to copy from its section: mail, history, or nothing
 	Room           *Room                  `protobuf:"bytes,70,opt,name=room,proto3" json:"room,omitempty"`
+	Possession     []byte                 `protobuf:"bytes,80,opt,name=possession,proto3" json:"possession,omitempty"` // Signature by which the node proves that it holds its key
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2313,6 +2314,13 @@ func (x *StatusResponse) GetLacks() string {
 func (x *StatusResponse) GetRoom() *Room {
 	if x != nil {
 		return x.Room
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetPossession() []byte {
+	if x != nil {
+		return x.Possession
 	}
 	return nil
 }
@@ -3384,7 +3392,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\xf7\a\n" +
+	"\rStatusRequest\"\x97\b\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -3417,7 +3425,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05moves\x18) \x01(\fR\x05moves\x12!\n" +
 	"\fstored_boxes\x182 \x01(\x04R\vstoredBoxes\x12\x14\n" +
 	"\x05lacks\x183 \x01(\tR\x05lacks\x12&\n" +
-	"\x04room\x18F \x01(\v2\x12.lanternet.v1.RoomR\x04room\x1a;\n" +
+	"\x04room\x18F \x01(\v2\x12.lanternet.v1.RoomR\x04room\x12\x1e\n" +
+	"\n" +
+	"possession\x18P \x01(\fR\n" +
+	"possession\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x02\n" +
