@@ -4,9 +4,9 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { atMost, bytes, fixed, Hash, hash, type Hex, list, must, Reader, struct, uint, utf8 } from "./wire.js";
 
-export const Path = list(bytes(8704), 67);
+export const Path = list(bytes(37376), 67);
 
-const Records = list(struct({ place: fixed(33), value: bytes(1024) }), 8);
+const Records = list(struct({ place: fixed(33), value: bytes(4608) }), 8);
 const Depth = atMost(65);
 
 /** Returns the value that a path shows at a place under a root. It throws an InvalidError if it shows none. */

@@ -8,8 +8,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// MaxValue bounds a value.
-const MaxValue = 512 << 10
+// MaxValue bounds a value. It covers the largest proposal, which merges two sections that are full of reserves.
+const MaxValue = 2100 << 10
 
 // Step says how far a member has come in a round, and which kind a vote is.
 type Step uint8

@@ -131,18 +131,25 @@ func TestACopyThatWaitsForKeysHoldsLittle(t *testing.T) {
 // A leaf is written again for each change to it, and the sender chooses how large the leaves of the base are.
 func TestDescriptionsOfTreesFillNoDisk(t *testing.T) {
 	t.Parallel()
+	for _, size := range []int{1 << 10, merkle.MaxValue} {
+		describeTreesOf(t, size)
+	}
+}
+
+// describeTreesOf starts from a base of 4 MiB, in values of some size.
+func describeTreesOf(t *testing.T, size int) {
 	c := newClosing(t)
 	store := c.meter(c.victim)
 	c.request()
 	changes := func(value []byte, each int) (records []merkle.Record) {
-		for leaf := range 512 {
+		for leaf := range 512 << 10 / size {
 			for i := range each {
 				records = append(records, merkle.Record{Key: merkle.Key{0, byte(leaf >> 8), byte(leaf), byte(i)}, Value: value})
 			}
 		}
 		return records
 	}
-	junk := changes(make([]byte, merkle.MaxValue), 8)
+	junk := changes(make([]byte, size), 8)
 	base, _ := merkle.Open(kv.NewMemory()).Update(quorum.Hash{}, junk)
 	prepares := []peer.Message{&peer.Prepare{Key: c.key.Ref, Snapshot: peer.Tree{Root: base, Changes: junk}}}
 	for i := range byte(100) {

@@ -166,6 +166,9 @@ func (p *proposer) addReady(from quorum.PublicKey, ready *peer.Ready) {
 	if !drafting {
 		return
 	}
+	if !p.term.Roster.Has(node) && len(ready.Silent)+len(ready.Recent) > 0 {
+		return // only members give evidence, and a proposal has no room for more
+	}
 	u.commitments[node], ready.Commitment = ready.Commitment, nil
 	u.readies = append(slices.DeleteFunc(u.readies, func(old peer.Ready) bool { return old.Node == node }), *ready)
 	p.tryDraft()

@@ -45,8 +45,8 @@ func (r Range) overlaps(other Range) bool {
 	return r.First.Compare(other.Last) <= 0 && other.First.Compare(r.Last) <= 0
 }
 
-// MaxValue bounds the value of a record.
-const MaxValue = 1 << 10
+// MaxValue bounds the value of a record. It must cover the largest that can be encoded, which package wiretest checks.
+const MaxValue = 4608
 
 // Record is a key and its value. In a list of changes, an empty value deletes the key.
 type Record struct {
@@ -135,6 +135,9 @@ func (s Store) Find(root quorum.Hash, keys []Key) (found []Record, err error) {
 func (s Store) Update(root quorum.Hash, changes []Record) (quorum.Hash, error) {
 	if !ascending(changes) {
 		return quorum.Hash{}, ErrMalformed
+	}
+	if slices.ContainsFunc(changes, func(r Record) bool { return len(r.Value) > MaxValue }) {
+		panic("merkle: a value is too large to be read back")
 	}
 	tree, err := s.update(rooted(root), changes, position{})
 	return s.save(tree).hash, err

@@ -10,6 +10,9 @@ import (
 // MaxMissing is the most nodes that a walk waits for at a time.
 const MaxMissing = 512
 
+// maxChangedBytes bounds what Changes returns, so that the list fits a frame.
+const maxChangedBytes = 3 << 20
+
 // Difference is a key whose value differs between two trees. A value is empty where the key is absent.
 type Difference struct {
 	Key      Key
@@ -151,9 +154,11 @@ func (s Store) Compare(from, to quorum.Hash, within Range, accept func(Differenc
 // Changes returns what Update needs to turn one tree into another, unless that is more than limit.
 func (s Store) Changes(from, to quorum.Hash, limit int) ([]Record, bool) {
 	var changes []Record
+	size := 0
 	whole := s.Compare(from, to, Everything, func(d Difference) bool {
 		changes = append(changes, Record{d.Key, d.To})
-		return len(changes) <= limit
+		size += len(d.Key) + len(d.To)
+		return len(changes) <= limit && size <= maxChangedBytes
 	})
 	if !whole {
 		return nil, false

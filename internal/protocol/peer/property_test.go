@@ -6,7 +6,9 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/internal/wire/wiretest"
 )
 
 // vary changes some of a value's numbers, lengths and optional parts, often to just around a limit.
@@ -57,6 +59,21 @@ func TestWhateverEncodesWithoutComplaintDecodes(t *testing.T) {
 			if decoded, err := Decode(frame); err != nil || !bytes.Equal(Encode(decoded...), frame) {
 				t.Errorf("a %T of %d bytes does not come back: %v", m, len(frame), err)
 			}
+		}
+	}
+}
+
+func TestEachMessageDecodesAtItsLargest(t *testing.T) {
+	for _, m := range samples() {
+		t.Logf("%T: %d bytes", m, len(wiretest.Grow(t, m)))
+	}
+}
+
+// A question goes alone if it is large.
+func TestTheLargestQuestionAndWordFitTheirMessages(t *testing.T) {
+	for _, v := range []wire.Value{new(call.Marks), new(call.Word)} {
+		if size := len(wiretest.Grow(t, v)); size >= maxMarks {
+			t.Errorf("a %T can have %d bytes, and there is room for %d", v, size, maxMarks-1)
 		}
 	}
 }

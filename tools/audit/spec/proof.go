@@ -114,7 +114,7 @@ func (d *Decoder) base() Base {
 	b := Base{Key: d.Key(), Warrant: d.uint(ByCertificate)}
 	switch b.Warrant {
 	case ByRoot:
-		b.Under, b.path = d.Hash(), Many(d, 67, func(d *Decoder) []byte { return d.Bytes(8704) })
+		b.Under, b.path = d.Hash(), Many(d, 67, func(d *Decoder) []byte { return d.Bytes(37376) })
 	case ByCertificate:
 		entry := func(d *Decoder) []byte { return cat(d.Ref().Encode(), Uint(d.Time())) }
 		b.Under, b.entries, b.cert = d.Hash(), Many(d, 128, entry), d.certificate()
@@ -151,7 +151,7 @@ type treeNode struct {
 func (d *Decoder) treeNode(place []byte) (node treeNode) {
 	records := d.uint(8)
 	for range records {
-		if at, value := d.take(33), d.Bytes(1024); bytes.Equal(at, place) {
+		if at, value := d.take(33), d.Bytes(4608); bytes.Equal(at, place) {
 			node.value = value
 		}
 	}
