@@ -9,9 +9,9 @@ import (
 )
 
 // burstOnSlowLines has three senders send 1.2 MB each through a section of 25. It returns the longest wait of the small messages that others send meanwhile.
-func burstOnSlowLines(t *testing.T, mbit int) (slowest time.Duration) {
+func burstOnSlowLines(t *testing.T, seed uint64, mbit int) (slowest time.Duration) {
 	t.Helper()
-	w, all := newJunkWorld(1, mbit), Prefix("*")
+	w, all := newJunkWorld(seed, mbit), Prefix("*")
 	w.Run(5 * time.Second)
 	large, small, to := make([]*Stream, 3), make([]*Stream, 20), w.NewApp(all)
 	for i := range large {
@@ -48,20 +48,23 @@ func burstOnSlowLines(t *testing.T, mbit int) (slowest time.Duration) {
 
 func TestABurstOnLinesOfTenMegabitsHoldsUpNoOtherMail(t *testing.T) {
 	t.Parallel()
-	if slowest := burstOnSlowLines(t, 10); slowest > 30*time.Second {
+	if slowest := burstOnSlowLines(t, 1, 10); slowest > 30*time.Second {
 		t.Errorf("a small message waited %v", slowest)
 	}
 }
 
 func TestABurstOnSlowerLinesHoldsUpNoOtherMail(t *testing.T) {
 	t.Parallel()
-	if slowest := burstOnSlowLines(t, 4); slowest > 30*time.Second {
+	if slowest := burstOnSlowLines(t, 1, 4); slowest > 30*time.Second {
 		t.Errorf("a small message waited %v", slowest)
 	}
 }
 
 func TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail(t *testing.T) {
 	t.Parallel()
-	slowest := burstOnSlowLines(t, 3)
+	var slowest time.Duration // One run can be just in time by chance.
+	for seed := uint64(1); seed <= 4 && slowest <= 30*time.Second; seed++ {
+		slowest = burstOnSlowLines(t, seed, 3)
+	}
 	knownbug.Expect(t, "CN1", "a small message waited", knownbug.If(slowest > 30*time.Second, "a small message waited %v", slowest))
 }
