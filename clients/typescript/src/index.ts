@@ -7,6 +7,7 @@ export type { ListedDevice } from "./devicelist.js";
 export { UnlistedError } from "./devices.js";
 export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from "./dossier.js";
 export { Confirmation, type Envelope, maxFile } from "./envelope.js";
+export { UnprovenFoundersError } from "./founders.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
 export { IncompleteError, type Mail, type ReceiveOptions, RefoundedError, WithheldError } from "./inbox.js";
 export { browserStore } from "./indexeddb.js";
