@@ -19,19 +19,24 @@ import (
 )
 
 const (
-	// So many passes for reading and for asking are remembered, each until it has expired. The host that has shown the most makes room.
+	// So many passes for reading and for asking are remembered exactly, each until it has expired. Those of the host
+	// that has shown the most overflow into the filter.
 	maxReadPasses, maxAskPasses = 1 << 15, 1 << 12
 	// Expired ones are forgotten this often.
 	passSweep = 10 * time.Second
 )
 
-var errSpent = fmt.Errorf("%w: the pass has been used before", mail.ErrSignature)
+var (
+	errSpent      = fmt.Errorf("%w: the pass has been used before", mail.ErrSignature)
+	errMaybeSpent = fmt.Errorf("%w: the pass may have been used before, so sign another", mail.ErrOverloaded)
+)
 
 // Register holds the passes that have been shown to a node, until they expire.
 type Register struct {
 	env             *env.Env
 	shown           map[passName]*shownPass
 	reading, asking *quota.Pool[quota.Host]
+	overflow        filter
 	swept           time.Time
 }
 
@@ -69,10 +74,11 @@ func (s *shownPass) Code(c *wire.Coder) {
 // Open returns a Register that holds the passes on disk.
 func Open(e *env.Env) *Register {
 	r := &Register{
-		env:     e,
-		shown:   map[passName]*shownPass{},
-		reading: quota.NewPool[quota.Host](maxReadPasses, maxReadPasses, 0),
-		asking:  quota.NewPool[quota.Host](maxAskPasses, maxAskPasses, 0),
+		env:      e,
+		overflow: filter{e},
+		shown:    map[passName]*shownPass{},
+		reading:  quota.NewPool[quota.Host](maxReadPasses, maxReadPasses, 0),
+		asking:   quota.NewPool[quota.Host](maxAskPasses, maxAskPasses, 0),
 	}
 	r.restore()
 	return r
@@ -96,6 +102,8 @@ func (r *Register) Spend(pass *mail.Pass, name quorum.PublicKey) error {
 		return err
 	case before != nil:
 		return errSpent
+	case r.overflow.has(nameOf(pass)):
+		return errMaybeSpent
 	case !r.remember(pass, r.reading):
 		return fmt.Errorf("%w: too many passes have come from this address", mail.ErrOverloaded)
 	}
@@ -103,19 +111,35 @@ func (r *Register) Spend(pass *mail.Pass, name quorum.PublicKey) error {
 }
 
 // Show takes a pass for asking after a message, which the same host may do again. Senders ask most
-// when their section is slow, and must not be refused then. So a host that has used up its room goes without protection.
+// when their section is slow, and must not be refused then. So a host that has used up its room overflows.
 func (r *Register) Show(pass *mail.Pass) error {
 	before, err := r.check(pass, r.env.Self.Key)
 	switch {
 	case err != nil:
 		return err
 	case before == nil:
-		r.remember(pass, r.asking)
+		return r.showUnknown(pass)
 	case before.host != r.env.Cause.Host.Hash():
 		return errSpent
 	}
 	return nil
 }
+
+// showUnknown is Show for a pass that is new, or in the filter.
+func (r *Register) showUnknown(pass *mail.Pass) error {
+	name, host := nameOf(pass), r.env.Cause.Host.Hash()
+	switch overflowed := r.overflow.has(name); {
+	case overflowed && !r.overflow.hasFrom(name, host):
+		return errMaybeSpent
+	case !overflowed && !r.remember(pass, r.asking):
+		r.overflow.add(name, host)
+		r.sync()
+	}
+	return nil
+}
+
+// sync has the disk synced, which only a promise does.
+func (r *Register) sync() { r.env.Promise(r.env.Self, new(peer.Pong)) }
 
 func (r *Register) remember(pass *mail.Pass, room *quota.Pool[quota.Host]) bool {
 	name, shown := nameOf(pass), &shownPass{room: room, host: r.env.Cause.Host.Hash(), expiry: r.Expiry(pass)}
@@ -123,12 +147,15 @@ func (r *Register) remember(pass *mail.Pass, room *quota.Pool[quota.Host]) bool 
 		return false
 	}
 	r.env.Store.Put(name.key(), wire.Encode(shown))
-	r.env.Promise(r.env.Self, new(peer.Pong)) // only a promise makes the disk sync
+	r.sync()
 	return true
 }
 
 func (r *Register) hold(name passName, shown *shownPass, host quota.Host) bool {
-	shown.Evicted = func() { r.forget(name) }
+	shown.Evicted = func() {
+		r.overflow.add(name, shown.host)
+		r.forget(name)
+	}
 	if !shown.room.Take(host, &shown.Hold, 1) {
 		return false
 	}
@@ -158,6 +185,7 @@ func (r *Register) sweep() {
 		return
 	}
 	r.swept = r.env.Now
+	r.overflow.sweep()
 	var expired []passName
 	for name, shown := range r.shown {
 		if r.env.Now.After(shown.expiry) {

@@ -73,3 +73,43 @@ func TestAnExpiredPassLeavesTheDisk(t *testing.T) {
 		t.Errorf("the disk had %d, %d and %d records, and the expired pass gives %v", before, spent, records(), err)
 	}
 }
+
+// flood has the present host show more passes than the register has room for.
+func flood(t *testing.T, e *env.Env, r *passes.Register) (shown []*mail.Pass) {
+	for i := range 4200 {
+		pass := mail.NewPass(e.Net, quorum.NewSecret([32]byte{2}), e.Self.Key, e.Now.Add(-time.Duration(i)*time.Millisecond))
+		if err := r.Show(&pass); err != nil {
+			t.Fatal(err)
+		}
+		shown = append(shown, &pass)
+	}
+	return shown
+}
+
+// Some passes find no room, and another host's pushes one out.
+func TestNoFloodMakesAPassNewAgain(t *testing.T) {
+	e, r, pass := setUp(t)
+	shown, first := flood(t, e, r), e.Cause.Host
+	e.Cause.Host = quota.HostOf("198.51.100.1:1")
+	if err := r.Show(pass); err != nil {
+		t.Fatal(err)
+	}
+	last := shown[len(shown)-1]
+	e.Now, r = r.Expiry(last), passes.Open(e)
+	for i, used := range shown {
+		if r.Show(used) == nil || r.Spend(used, e.Self.Key) == nil {
+			t.Fatalf("pass %d is taken from another host", i)
+		}
+	}
+	e.Cause.Host = first
+	if r.Show(last) != nil || r.Spend(last, e.Self.Key) == nil {
+		t.Error("its own host cannot ask with a pass again, or can read with it")
+	}
+	e.Now = e.Now.Add(2 * e.Net.Params.Skew)
+	r.Show(last)
+	table := kv.Key(kv.Self, []byte("pass"))
+	e.Store.Scan(table, kv.Beyond(table), func(key, _ []byte) bool {
+		t.Errorf("the record %q outlasts all passes", key)
+		return false
+	})
+}
