@@ -118,7 +118,8 @@ func showDevices(w io.Writer, devices []mail.ListedDevice) {
 // unlisted gives the step with which a reader goes on that is not among its identity's devices.
 func unlisted(e *client.UnlistedError, name string, number uint8) error {
 	if len(e.Devices) == 0 {
-		return fail(exitUsage, fmt.Errorf("all the devices of %s have been removed", name),
+		return fail(exitUsage,
+			fmt.Errorf("all the devices of %s have been removed, or its first has found no room to be listed", name),
 			"to read here, run `lanternet devices %s --add %v`", name, e.Key)
 	}
 	old := "OLD"

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -73,7 +72,7 @@ func (m *mailboxRun) run(ctx context.Context, name string) (err error) {
 		return err
 	}
 	if len(m.block)+len(m.discard)+len(m.discardExcept) > 0 {
-		defer excuseMissed(filepath.Join(m.dir, name))
+		defer m.excuseMissed(ctx, name)()
 	}
 	if err := m.change(ctx, c, named); err != nil {
 		return fail(exitFailure, err, "run it again")

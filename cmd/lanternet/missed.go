@@ -4,53 +4,101 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // missedEvery is how often a reader that waits for mail asks whether another has taken some.
 const missedEvery = time.Minute
 
-// missedFile, in a reader's state, has the total of missed mail at the last check.
+// missedFile, in a reader's state, has two totals of missed mail: missedMail's warned and settled.
 const missedFile = "missed"
 
-// missedMail warns of mail that has left the mailbox without coming here, whenever there is more of that than the user has been told.
+// missedMail tells of mail that has left the mailbox without coming here. Any run warns of it once, and one drain fails.
 type missedMail struct {
 	client *client.Client
 	path   string
 	out    io.Writer
 
-	mu    sync.Mutex
-	told  uint64
-	noted uint64 // by this run's letters
-	// watched says that there was a last check. What a reader finds at its first went before its time.
-	watched bool
+	mu      sync.Mutex
+	warned  uint64
+	settled uint64 // a drain has failed for it, or it is no surprise
+	noted   uint64 // by this run's letters
 }
 
 func newMissedMail(c *client.Client, dir string, out io.Writer) *missedMail {
 	m := &missedMail{client: c, path: filepath.Join(dir, missedFile), out: out}
-	text, err := os.ReadFile(m.path) // without it the user is told again
-	m.told, _ = strconv.ParseUint(string(text), 10, 64)
-	m.watched = err == nil
+	text, _ := os.ReadFile(m.path) // without it the user is told again
+	if n, _ := fmt.Sscan(string(text), &m.warned, &m.settled); n == 1 {
+		m.settled = m.warned
+	}
 	return m
 }
 
-// excuse makes the next check a first one.
-func (m *missedMail) excuse() { _ = os.Remove(m.path) }
+func (m *missedMail) save() {
+	_ = node.ReplaceFile(m.path, fmt.Append(nil, m.warned, m.settled)) // or the user is told again
+}
 
-// excuseMissed does that for the readers in an identity's directory, whose user is discarding mail.
-func excuseMissed(dir string) {
-	states, _ := os.ReadDir(dir)
-	for _, state := range states {
-		_ = os.Remove(filepath.Join(dir, state.Name(), missedFile))
+// startAnew is for a reader that is not listed. What has gone so far went before its time.
+func (m *missedMail) startAnew(ctx context.Context) {
+	if total, err := m.client.Missed(ctx); err == nil {
+		m.settled = total
+		m.save()
 	}
+}
+
+// excuseMissed is for a user who is about to discard mail. The function that it returns has the identity's readers on
+// this machine pass over what they have missed since. It leaves out one that is running, which has had that mail.
+func (h *home) excuseMissed(ctx context.Context, name string) (done func()) {
+	before := map[*missedMail]uint64{}
+	for number := range uint8(mail.MaxDevices) {
+		if m := h.idleReader(name, mail.Device{Number: number + 1}); m != nil {
+			total, err := m.client.Missed(ctx)
+			if err != nil {
+				total = math.MaxUint64
+			}
+			before[m] = total
+		}
+	}
+	return func() {
+		for m, earlier := range before {
+			if total, _ := m.client.Missed(ctx); total > earlier {
+				m.settled += total - earlier
+				m.save()
+			}
+			_ = m.client.Close() // it has read nothing
+		}
+	}
+}
+
+// idleReader opens the state of one of an identity's readers. It returns nil if there is none, or that is in use.
+// The first reader's is made only by recv, so an onlooker stands in for it until then.
+func (h *home) idleReader(name string, device mail.Device) *missedMail {
+	config, err := h.clientConfig(name, useBy("recv", device), client.Config{})
+	if err != nil {
+		return nil
+	}
+	dir := config.Dir
+	if files, _ := os.ReadDir(dir); !slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != missedFile }) {
+		if device.Number > 1 || os.MkdirAll(dir, 0o700) != nil {
+			return nil
+		}
+		config.Dir, config.Reader = "", client.Onlooker
+	}
+	c, err := client.Open(config)
+	if err != nil {
+		return nil
+	}
+	return newMissedMail(c, dir, io.Discard)
 }
 
 // note counts what a letter has told of. If that is all that was ever missed, no more need be said.
@@ -60,28 +108,33 @@ func (m *missedMail) note(missed uint64) {
 	m.noted += missed
 }
 
-// check returns how much mail has been missed since the last check, if there was one.
-func (m *missedMail) check(ctx context.Context) (more uint64, err error) {
+// check warns of mail that has newly been missed, and returns the total.
+func (m *missedMail) check(ctx context.Context) (uint64, error) {
 	total, err := m.client.Missed(ctx)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err != nil || m.watched && total <= m.told {
-		return 0, err
+	if err != nil || total <= m.warned {
+		return total, err
 	}
 	if total > m.noted {
-		fmt.Fprintf(m.out, "warning: another reader has taken or discarded mail that never came here, %s in all\n",
-			count(int(total), "message"))
+		fmt.Fprintf(m.out, "warning: another reader has taken or discarded mail that never came here, %s in all%s\n",
+			count(int(total), "message"), partsCount(total))
 	}
-	if m.watched {
-		more = total - m.told
+	m.warned = total
+	m.save()
+	return total, nil
+}
+
+// partsCount gives the unit of a count. Members cannot see which messages are the parts of one file.
+func partsCount(messages uint64) string {
+	if messages == 1 {
+		return ""
 	}
-	m.told, m.watched = total, true
-	_ = node.ReplaceFile(m.path, strconv.AppendUint(nil, total, 10))
-	return more, nil
+	return fmt.Sprintf(", counting each %d kB of a file as one", mail.PartSize/1000)
 }
 
 // finish checks once more. After a drain that is worth a wait, since a quorum has just answered.
-// A run that is strict fails if mail has newly been missed, which a script would not otherwise notice.
+// A run that is strict fails unless it knows that no mail has newly been missed, which a script would not notice.
 func (m *missedMail) finish(ctx context.Context, drained, strict bool) error {
 	limit := flushTime
 	if drained {
@@ -89,16 +142,25 @@ func (m *missedMail) finish(ctx context.Context, drained, strict bool) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	more, err := m.check(ctx)
+	total, err := m.check(ctx)
 	if err != nil {
-		fmt.Fprintf(m.out, "warning: it is not known whether another reader has taken mail: %v\n", err)
+		err = fmt.Errorf("it is not known whether another reader has taken mail: %w", err)
+		if strict {
+			return fail(exitUnreachable, err, "run it again once more than two thirds of the section are up")
+		}
+		fmt.Fprintf(m.out, "warning: %v\n", err)
 	}
-	if more == 0 || !strict {
+	if total <= m.settled || !strict {
 		return nil
 	}
-	return fail(exitFailure, fmt.Errorf("the mailbox is empty, but %s went without coming here", count(int(more), "message")),
-		"that is expected after a discard or a restored backup; but if %s is a copy that another machine also uses, "+
-			"remove it here, and this reader becomes a device of its own", filepath.Dir(m.path))
+	more := total - m.settled
+	m.settled = total
+	m.save()
+	err = fmt.Errorf("the mailbox is empty, but %s went without coming here%s",
+		count(int(more), "message"), partsCount(more))
+	return fail(exitFailure, err, "that is expected after a discard or a restored backup, or while this device waited "+
+		"to be added; but if %s is a copy that another machine also uses, remove it here, and this reader becomes a "+
+		"device of its own", filepath.Dir(m.path))
 }
 
 // watch checks now and then, until stop.

@@ -126,6 +126,36 @@ func copiedDevice(l *live) {
 	l.drains(0, "", "phone")
 }
 
+// Whatever comes between another machine's discard and the next drain, that drain fails, and no later one does.
+func oneDrainFailsForMissedMail(l *live) {
+	l.sharedAs("phone", "laptop", "elsewhere")
+	discardAt := func(machine string) {
+		l.lanternet(0, "", "send", "phone", "unread")
+		l.lanternet(0, "", "mailbox", machine, "--discard", "me")
+	}
+	failsOnce := func(reader string) {
+		l.Helper()
+		l.contains(l.drains(1, "", reader), "1 message went without coming here")
+		l.drains(0, "", reader)
+	}
+	for _, between := range []func(){
+		func() {}, // and it is the first run
+		func() { l.drains(0, "", "phone", "--keep") },
+		func() { discardAt("phone") },
+		func() {
+			l.lanternet(0, "", "send", "phone", "read")
+			l.lanternet(0, "", "recv", "phone", "--count", "1")
+		},
+	} {
+		discardAt("elsewhere")
+		between()
+		failsOnce("phone")
+	}
+	l.takeStep(l.drains(2, "", "laptop"), 0)
+	discardAt("elsewhere")
+	failsOnce("laptop")
+}
+
 // A gateway that only sends has no mail kept for it. Once it is asked for mail, it is a device like any other.
 func gatewayDevice(l *live) {
 	l.sharedAs("bob")

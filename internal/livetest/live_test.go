@@ -61,6 +61,7 @@ func TestLive(t *testing.T) {
 			"forwarded":                 forwarded,
 			"second device":             secondDevice,
 			"missed in silence":         missedInSilence,
+			"one drain fails":           oneDrainFailsForMissedMail,
 			"numbered devices":          numberedDevices,
 			"a copied device":           copiedDevice,
 			"a gateway as a device":     gatewayDevice,
