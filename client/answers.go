@@ -60,18 +60,60 @@ func (c *Client) confirmationIn(l *Letter) *mail.Confirmation {
 //
 // The reply is ordinary mail too: Receive yields it, and it stays in the mailbox until it is acknowledged there. The
 // wait needs no Receive, and holds none up. It misses a reply that only another client has read, and has acknowledged.
+// Ack takes the reply only once the application has been given all the mail before it in its stream.
 func (c *Client) AwaitReply(ctx context.Context, from Identity, id quorum.Hash) (Letter, error) {
-	letter, err := c.awaitAnswer(ctx, question{from, id, false})
-	if err == nil {
-		err = c.load(&letter)
-	}
-	return letter, err
+	return c.takeAnswer(ctx, question{from, id, false})
 }
 
 // AwaitConfirmation is AwaitReply for the confirmation that Envelope.Confirm has asked for. A Dossier can hold it.
 func (c *Client) AwaitConfirmation(ctx context.Context, from Identity, id quorum.Hash) (*mail.Confirmation, error) {
-	letter, err := c.awaitAnswer(ctx, question{from, id, true})
+	letter, err := c.takeAnswer(ctx, question{from, id, true})
 	return letter.Confirmation, err
+}
+
+// takeAnswer waits for an answer, and notes that the application has it.
+func (c *Client) takeAnswer(ctx context.Context, q question) (Letter, error) {
+	letter, err := c.awaitAnswer(ctx, q)
+	if err == nil {
+		err = c.load(&letter)
+	}
+	if err == nil {
+		c.answers.give(q, &letter)
+	}
+	return letter, err
+}
+
+// letterEnd names a letter by its last message.
+type letterEnd struct {
+	stream mail.Stream
+	number uint64
+}
+
+func (l *Letter) end() letterEnd { return letterEnd{l.Message.Stream, l.Position.Number} }
+
+// before returns the number of the message before the letter's first.
+func (l *Letter) before() uint64 { return l.Position.Number - uint64(l.Parts()) }
+
+func (a *answers) give(q question, l *Letter) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, kept := a.letters[q]; kept {
+		a.given[l.end()] = l.before()
+	}
+}
+
+// followsUnread reports whether an awaited letter's stream holds earlier mail that the application has not been given,
+// by a reading or as other answers.
+func (c *Client) followsUnread(l *Letter) bool {
+	last := letterEnd{l.Message.Stream, l.before()}
+	c.answers.mu.Lock()
+	for before, given := c.answers.given[last]; given; before, given = c.answers.given[last] {
+		last.number = before
+	}
+	c.answers.mu.Unlock()
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	return !c.driver.machine.HasYielded(&c.identity, last.stream, last.number, l.skips)
 }
 
 // question says which answer is wanted.
@@ -85,6 +127,7 @@ type question struct {
 type answers struct {
 	mu      sync.Mutex
 	letters map[question]Letter
+	given   map[letterEnd]uint64 // those that the application has had, each with the number before it
 	order   []question
 	bytes   int
 	waiters map[question]*answerWait
@@ -124,11 +167,13 @@ func (a *answers) add(l *Letter) {
 		close(w.come)
 	}
 	if a.letters == nil {
-		a.letters = map[question]Letter{}
+		a.letters, a.given = map[question]Letter{}, map[letterEnd]uint64{}
 	}
 	a.letters[q], a.order, a.bytes = *l, append(a.order, q), a.bytes+answerSize(l)
 	for a.bytes > maxAnswers && len(a.order) > 1 {
-		a.bytes -= answerSize(new(a.letters[a.order[0]]))
+		oldest := a.letters[a.order[0]]
+		a.bytes -= answerSize(&oldest)
+		delete(a.given, oldest.end())
 		delete(a.letters, a.order[0])
 		a.order = a.order[1:]
 		if a.look != nil {
@@ -210,6 +255,7 @@ func (c *Client) lookOn(ctx context.Context) error {
 		return err
 	}
 	err = onlooker.eachLetter(ctx, false, func(letter Letter) bool {
+		letter.Awaited = true
 		c.answers.add(&letter)
 		return true
 	})

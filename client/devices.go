@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -41,15 +42,45 @@ func (c *Client) AddDevice(ctx context.Context, key mail.DeviceKey, name string,
 	if err != nil {
 		return err
 	}
-	if _, listed := list.Find(key); !listed {
-		if len(list.Devices)-len(old) >= mail.MaxDevices {
+	if err := c.enlist(ctx, list, mail.DeviceRule{Kind: mail.DeviceJoining, Key: key, Name: name}, replaced); err != nil {
+		return err
+	}
+	return c.unlist(ctx, &list, old)
+}
+
+// enlist adds a device to a list, if that has room once some others have gone.
+//
+// Several clients may do that at once. Each looks again after its rule has a receipt, and withdraws it if the list is
+// then too long. So those that stay have room. If too many withdraw, some find room at their next try.
+func (c *Client) enlist(ctx context.Context, list mail.DeviceList, rule mail.DeviceRule, going []mail.DeviceKey) error {
+	full := func() bool {
+		others := slices.DeleteFunc(slices.Clone(list.Devices), func(d mail.ListedDevice) bool {
+			return d.Key == rule.Key || slices.Contains(going, d.Key)
+		})
+		return len(others) >= mail.MaxDevices
+	}
+	for wait := relistPause; ; wait *= 2 {
+		if full() {
 			return fmt.Errorf("%w: there may be up to %d, so remove one first", ErrDeviceEdit, mail.MaxDevices)
 		}
-		if err := c.sendRule(ctx, mail.DeviceRule{Kind: mail.DeviceJoining, Key: key, Name: name}.Payload()); err != nil {
+		if _, listed := list.Find(rule.Key); listed {
+			return nil
+		}
+		err := c.sendRule(ctx, rule.Payload())
+		if err != nil {
+			return err
+		}
+		if list, err = c.deviceList(ctx); err != nil || !full() {
+			return err
+		}
+		if err := c.dropDeviceRules(ctx, rule.Key); err != nil {
+			return err
+		}
+		pause(ctx, relistPause+rand.N(wait)) // so the others have withdrawn too
+		if list, err = c.deviceList(ctx); err != nil {
 			return err
 		}
 	}
-	return c.unlist(ctx, &list, old)
 }
 
 // RemoveDevice has mail kept for some devices no longer, and ends their reading. Mail that waited only for them is

@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // released returns how many of a box's messages have been dropped.
@@ -16,10 +18,8 @@ func (b *box) released() uint64 {
 	return b.ack.Position.Number
 }
 
-// acknowledged returns how many of a box's messages a device is served no more.
-func (b *box) acknowledged(device mail.Device) uint64 {
-	return max(b.released(), b.parts[device].Position.Number)
-}
+// acknowledged returns how many of a box's messages the device at a place is given no more.
+func (b *box) acknowledged(place mail.DeviceKey) uint64 { return max(b.released(), b.cursors[place]) }
 
 func (n *node) list(request call.List) (page call.Listed) {
 	for stream, b := range n.boxes {
@@ -39,6 +39,39 @@ func (n *node) list(request call.List) (page call.Listed) {
 
 // current reports whether a device goes by its identity's list.
 func (n *node) current(recipient address.Address, device mail.Device) bool {
+	return n.lax || n.deviceList(recipient).Current(device)
+}
+
+// place returns a device's, or zero if it goes by an old list.
+func (n *node) place(recipient address.Address, device mail.Device) mail.DeviceKey {
+	list := n.deviceList(recipient)
+	switch device.List {
+	case quorum.Hash{}:
+		return mail.PlaceKey(device.Number)
+	case list.Version:
+		return list.Places()[device.Number-1]
+	}
+	return mail.DeviceKey{}
+}
+
+// takesDevice is a member's word on a question's device.
+func (n *node) takesDevice(q *call.Question) bool {
+	recipient := mail.AddressOf(q.Asker)
+	if !n.deviceList(recipient).Open() || q.Device == (mail.Device{}) {
+		return n.current(recipient, q.Device)
+	}
+	for stream, b := range n.boxes {
+		if stream.Recipient == recipient && b.ack != nil && b.ack.Device.List != (quorum.Hash{}) {
+			return b.ack.Device.List == q.Device.List
+		}
+	}
+	if q.Claims {
+		n.granted = cmp.Or(n.granted, q.Device)
+	}
+	return !q.Claims || n.granted.List == q.Device.List
+}
+
+func (n *node) deviceList(recipient address.Address) *mail.DeviceList {
 	var rules []mail.DeviceRule
 	for stream, b := range n.boxes {
 		if stream.Recipient == recipient && stream.IsRule() && b.delivered > 0 && b.ack == nil {
@@ -47,8 +80,7 @@ func (n *node) current(recipient address.Address, device mail.Device) bool {
 			}
 		}
 	}
-	list := mail.ListDevices(n.chain.Network, rules)
-	return n.lax || list.Current(device)
+	return new(mail.ListDevices(n.chain.Network, rules))
 }
 
 func (n *node) takeAcks(acks []mail.Ack) error {
@@ -56,21 +88,24 @@ func (n *node) takeAcks(acks []mail.Ack) error {
 		b := n.boxes[ack.Stream]
 		switch {
 		case b == nil || !slices.Contains(b.positions, ack.Position) || ack.CheckDevice(n.chain.Network) != nil:
-		case ack.Position.Number <= b.acknowledged(ack.Device):
+		case ack.Position.Number <= max(b.released(), b.parts[ack.Device].Position.Number):
 		case !n.current(ack.Stream.Recipient, ack.Device):
 			return mail.ErrDevices
 		case ack.Complete():
 			b.ack = &ack
 		default:
-			b.takePart(&ack)
+			b.takePart(&ack, n.place(ack.Stream.Recipient, ack.Device))
 		}
 	}
 	return nil
 }
 
-func (b *box) takePart(ack *mail.Ack) {
+func (b *box) takePart(ack *mail.Ack, place mail.DeviceKey) {
 	if b.parts == nil {
-		b.parts = map[mail.Device]mail.Ack{}
+		b.parts, b.cursors = map[mail.Device]mail.Ack{}, map[mail.DeviceKey]uint64{}
+	}
+	if place != (mail.DeviceKey{}) {
+		b.cursors[place] = max(b.cursors[place], ack.Position.Number)
 	}
 	b.parts[ack.Device] = *ack
 	var parts []mail.Ack

@@ -51,11 +51,16 @@ func (n *node) gathering(from ...*node) conduct {
 }
 
 func (n *node) word(r call.Marks) (answer call.Word) {
+	if n.pastHorizon && len(r.Acks) > 0 {
+		return call.Word{Heads: r.Reached, Acknowledged: r.Reached}
+	}
 	for i, reached := range r.Reached {
 		b := cmp.Or(n.boxes[r.Streams[i]], new(box))
 		answer.Heads = append(answer.Heads, min(reached, call.Number(len(b.messages))))
 	}
 	if _ = n.takeAcks(r.Acks); r.Box == mail.Inbox {
+		place := n.place(mail.AddressOf(r.Asker), r.Device)
+		answer.Past.Own = !n.takesDevice(&r.Question)
 		answer.Acknowledged, answer.Dropped = make([]call.Number, len(r.Streams)), make([]call.Number, len(r.Streams))
 		for _, asked := range r.Streams {
 			answer.Others = append(answer.Others, n.others(asked))
@@ -64,7 +69,7 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 			if s.IsRule() || s.Recipient != mail.AddressOf(r.Asker) {
 				continue
 			}
-			number := call.Number(b.acknowledged(r.Device))
+			number := call.Number(b.acknowledged(place))
 			answer.AllDropped += number
 			answer.Unread = answer.Unread || int(number) < b.delivered
 			if number > 0 {
@@ -132,7 +137,7 @@ func (n *node) others(asked mail.Stream) call.Number {
 	for s, b := range n.boxes {
 		if s != asked && s.Sender == asked.Sender && s.Recipient == asked.Recipient {
 			sum ^= stream.Share(&s, uint64(b.delivered))
-			unread = unread || int(b.acknowledged(mail.Device{})) < b.delivered
+			unread = unread || int(b.released()) < b.delivered
 		}
 	}
 	if !unread {

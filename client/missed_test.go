@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -115,5 +117,40 @@ func TestADeviceWithManyStreamsIsToldOfAllThatItHasMissed(t *testing.T) {
 	inWorld(t, func(w *world) {
 		device, _ := w.deviceAhead(call.MaxMarks + 1)
 		w.hasMissed(device, 2)
+	})
+}
+
+func TestUnacknowledgedStreamsHideNoMissedMail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		device, config := w.deviceAhead(0)
+		texts := slices.Repeat([]string{"in hand"}, call.MaxMarks+3)
+		for _, text := range texts {
+			w.must(w.post(text).Close())
+		}
+		device = w.reopen(device, config)
+		w.expect(device.Drain(w.within(time.Minute)), texts...)
+		w.hasMissed(device, 2)
+	})
+}
+
+func TestAChangeOfTheListHidesNoMissedMail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		device, config := w.deviceAhead(3)
+		w.must(device.AddDevice(w.within(time.Minute), mail.DeviceKey{1}, ""))
+		w.must(device.RemoveDevice(w.within(time.Minute), mail.PlaceKey(2)))
+		w.takes(device)
+		w.must(device.AddDevice(w.within(time.Minute), mail.DeviceKey{2}, ""))
+		w.hasMissed(w.reopen(device, config), 2)
+	})
+}
+
+func TestAMissedFileCountsOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		content := noise(3 * mail.PartSize)
+		w.receiptOf(w.postFile(w.post(), mail.Envelope{}, content))
+		w.takes(w.open(client.Config{Secret: bob()}), string(content))
+		missed, err := w.open(client.Config{Secret: bob()}).Missed(w.within(time.Minute))
+		w.must(err)
+		knownbug.Expect(t, "WA16", "counts as 3", knownbug.If(missed != 1, "one file counts as %d", missed))
 	})
 }

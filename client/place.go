@@ -79,6 +79,10 @@ const relistPause = time.Second
 // disks are full gives none until readers have emptied it.
 const ownRuleWait = 10 * time.Second
 
+// overfullTries is how often a reader fetches a list that is too long before it stops. A list is so for a moment while
+// a device of a full one is replaced, or while too many are added at once.
+const overfullTries = 20
+
 // device is a client as a reader.
 type device struct {
 	key mail.DeviceKey
@@ -110,19 +114,25 @@ func (c *Client) restoreDevice(saved []clientcore.Record) {
 	}
 }
 
+// enroller finds a client its place in the list of devices.
+type enroller struct{ *Client }
+
 // place answers the machine's NeedsDevice.
 func (c *Client) place() {
-	list, err := c.placeOnce()
+	list, err := enroller{c}.placeOnce()
 	if err == nil {
-		_ = c.welcome(&list) // the next reader to start tries again
+		_ = enroller{c}.welcome(&list) // the next reader to start tries again
 	}
 }
 
-func (c *Client) placeOnce() (mail.DeviceList, error) {
+func (c enroller) placeOnce() (mail.DeviceList, error) {
 	d := &c.device
 	d.placing.Lock()
 	defer d.placing.Unlock()
 	list, err := c.listSelf(time.Until(d.latest.Add(relistPause)))
+	for tries := 1; err == nil && len(list.Devices) > mail.MaxDevices && tries < overfullTries; tries++ {
+		list, err = c.listSelf(relistPause)
+	}
 	place, ok := list.Place(d.key)
 	if err == nil && !ok {
 		err = fmt.Errorf("the identity has %d devices, and may have %d: remove some", len(list.Devices), mail.MaxDevices)
@@ -140,8 +150,8 @@ func (c *Client) placeOnce() (mail.DeviceList, error) {
 //
 // Two readers may do that at once. Each looks again after its rule has a receipt, so at least one sees the other, and
 // withdraws before it has read or acknowledged anything. If both do, the later one finds the list empty again.
-// A reader whose rule gets no receipt goes on as if it had: members refuse it as soon as they hold any other list.
-func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
+// A reader whose rule gets no receipt goes on as if it had, once a quorum has granted the mailbox to it alone.
+func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 	key, given := c.device.key, c.config.Device
 	own := mail.DeviceRule{Kind: mail.DeviceListed, Key: key, Number: given.Number, Of: given.Of, Name: c.config.DeviceName}
 	for ; ; wait = rand.N(relistPause) {
@@ -161,8 +171,14 @@ func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			return list, &UnlistedError{key, list.Devices}
 		}
 		c.driver.step(clientcore.Enrolling{Identity: &c.identity})
+		if err := c.checkFirst(rules, own, false); err != nil {
+			return list, err
+		}
 		c.offer(own)
 		if rules, err = c.deviceRules(c.ctx); err != nil {
+			return list, err
+		}
+		if err := c.checkFirst(rules, own, true); err != nil {
 			return list, err
 		}
 		rules = slices.DeleteFunc(rules, func(r mail.DeviceRule) bool { return r == own })
@@ -174,6 +190,23 @@ func (c *Client) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			return list, err
 		}
 	}
+}
+
+// checkFirst returns an UnlistedError if some rules list nobody, but the mailbox has a reader that found no room to list
+// itself. With claims, this client becomes that reader otherwise.
+func (c enroller) checkFirst(rules []mail.DeviceRule, own mail.DeviceRule, claims bool) error {
+	if list := mail.ListDevices(c.network, rules); !list.Open() {
+		return nil
+	}
+	t, alone := c.newTask(), mail.ListDevices(c.network, []mail.DeviceRule{own})
+	place, _ := alone.Place(own.Key)
+	err := t.run(c.ctx, clientcore.CheckDevice{Task: &t.Task, Identity: &c.identity, Device: place, Claims: claims})
+	if !errors.Is(err, mail.ErrDevices) {
+		return err
+	}
+	c.device.withdraw()
+	list, err := c.deviceList(c.ctx)
+	return cmp.Or[error](err, &UnlistedError{own.Key, list.Devices})
 }
 
 // checkCount refuses a reader that has listed itself, and is now told of more devices than are listed or were ever
@@ -192,7 +225,7 @@ func checkCount(list *mail.DeviceList, rules []mail.DeviceRule, own mail.DeviceR
 }
 
 // offer sends the client's own rule, and waits for its receipt for up to ownRuleWait.
-func (c *Client) offer(own mail.DeviceRule) {
+func (c enroller) offer(own mail.DeviceRule) {
 	c.device.withdraw()
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.device.withdraw = cancel
@@ -213,7 +246,7 @@ func admits(list *mail.DeviceList, number uint8) bool {
 
 // welcome records that this client has heard of the joining devices. It signs under no earlier list from now on,
 // so none of those can drop mail any more. A joining device leaves that to the others, if there are any.
-func (c *Client) welcome(list *mail.DeviceList) error {
+func (c enroller) welcome(list *mail.DeviceList) error {
 	own, _ := list.Find(c.device.key)
 	settled := func(d mail.ListedDevice) bool { return !d.Joining && !d.Key.IsPlace() }
 	if own.Joining && slices.ContainsFunc(list.Devices, settled) {

@@ -73,6 +73,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Floods push back, and pass](floods.md)
 - [How long unread mail is kept](retention.md)
 - [Several devices on one identity](devices.md)
+- [What each device has read, and when it may say so](device-cursors.md)
 - [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
 - [How long a frame waited for the CPU](waiting.md)

@@ -32,12 +32,12 @@ both were `1/2`; it was a third of which the others were not told; and [AK3](bug
 
 ## What is left
 
-A reader that is running when a device is added signs under the old list until a member tells it. If its member lags or lies, that acknowledgement is complete, and repair spreads the release.
-To prevent that, the reader would have to ask a quorum before each drop. So the list says instead when the danger is over: a device is *joining* until one that was listed has fetched the list. An old list needs all its devices, so one that has moved on ends it.
-Meanwhile up-to-date members refuse the old list, and the new device is told of anything that it misses.
+A reader that was running when a device was added signed under the old list until a member told it. If its member lagged or lied, that acknowledgement was complete, and repair spread the release.
+The list said only when the danger was over: a device is *joining* until one that was listed has fetched the list.
+[A later design](device-cursors.md) has the reader ask a quorum before each drop, keeps first readers apart without room, and adds the cursors that are rejected below.
 
 At first a reader acknowledged nothing until its rule had a receipt. But then no first reader could empty a full disk, and after an upgrade every reader is a first one.
-A reserve for such rules would have to pass the entrance, the voters, the inbox and repair. So the reader goes on unlisted, and while there is no room two first readers are not kept apart.
+A reserve for such rules would have to pass the entrance, the voters, the inbox and repair. So the reader goes on unlisted, which at first did not keep two first readers apart.
 
 At first every reading waited 27 s for the list, and a drain then had only 3 s of its patience left. A forwarder that spoilt listings for half a minute thereby made it yield unchecked letters out of order, which
 `TestLiarsChangeNothingThatAClientReports` caught. Only acknowledgements and a drain's success need the list, so now only those wait.

@@ -121,8 +121,7 @@ type ListedDevice struct {
 	Key    DeviceKey `json:"key"`
 	Name   string    `json:"name,omitempty"`
 	Number uint8     `json:"number,omitempty"` // if it was given one
-	// Joining says that no other device has read since this one was added. Members keep mail for it. But a reader
-	// that was running then goes by the old list until a member tells it, which one that lags or lies does not.
+	// Joining says that no other device has read since this one was added. Its mail is kept all the same.
 	Joining bool `json:"joining,omitempty"`
 
 	// place is what stands for the device in the version. For the only holder of a number that is its PlaceKey,
@@ -196,16 +195,23 @@ func ListDevices(n *chain.Network, rules []DeviceRule) (list DeviceList) {
 	}
 	slices.SortFunc(list.Devices, func(a, b ListedDevice) int { return bytes.Compare(a.place[:], b.place[:]) })
 	if !numbered || reserved < 2 {
-		list.Version = n.Digest("devices", wire.Func(list.codePlaces))
+		list.Version = ListVersion(n, list.Places())
 	}
 	return list
 }
 
-func (l *DeviceList) codePlaces(c *wire.Coder) {
-	c.Uint(new(uint64(len(l.Devices))))
-	for i := range l.Devices {
-		l.Devices[i].place.Code(c)
+// Places returns what stands for each device in this and any other version of the list, in order.
+func (l *DeviceList) Places() []DeviceKey {
+	places := make([]DeviceKey, len(l.Devices))
+	for i, d := range l.Devices {
+		places[i] = d.place
 	}
+	return places
+}
+
+// ListVersion returns the version of a list that has some places, unless that is zero.
+func ListVersion(n *chain.Network, places []DeviceKey) quorum.Hash {
+	return n.Digest("devices", wire.Func(func(c *wire.Coder) { wire.List(c, &places, len(places)) }))
 }
 
 func (l *DeviceList) index(key DeviceKey) int {

@@ -42,6 +42,13 @@ func epochLength(n *chain.Network) int64 {
 	return max(n.Params.Lifetime.Milliseconds()/epochsPerLifetime, 1)
 }
 
+// RankLeeway is how far below its sender's clock a message may be ranked. The longer it is, the slower may be the clock
+// of another client that sends next. But the rank must stay above those of the streams that a section has forgotten,
+// which were last written KeptEpochs ago.
+func RankLeeway(n *chain.Network) time.Duration {
+	return min(time.Hour, time.Duration(KeptEpochs/4)*time.Duration(epochLength(n))*time.Millisecond)
+}
+
 // EpochAt returns the epoch of a time.
 func EpochAt(n *chain.Network, t time.Time) Epoch {
 	elapsed := max(t.UnixMilli()-n.Founded.UnixMilli(), 0)

@@ -11,7 +11,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 ## Lost mail and wrong answers
 
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and a clone of the running sender signs another for its number, the other gets a receipt and that reader cannot take it. Its other senders' mail can then wait until that sender's is discarded. (`TestNoRivalOfACertifiedMessageGetsAReceipt`)
-- [ST10](ST10.md): In a section that forgets old streams, a flush can be confirmed too early for a letter that arrives days late. A reader that then loses its state may get that letter again. Nothing is lost. (`TestNoFlushIsConfirmedBeforeItsLetterHasArrived`)
+- [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
 - [GS3](GS3.md): If a gateway's disk is lost with messages that are claimed in its key log and in no backup, their keys get 410 for good. Those that had not left never arrive, even if they are posted again. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
 - [GS1](GS1.md): If a gateway is killed, and stays down for over five hours, the receipts of its last two seconds can no longer be stamped, unless their files were fetched. The keys stay delivered. (`TestApplications/a_gateway_stamps_its_receipts_as_it_stops`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)

@@ -7,8 +7,10 @@ import {
   checkedName, closed, type DeviceList, DeviceRule, find, isPlace, joining, listDevices, listed, type ListedDevice,
   placeIn, placeKey, welcomed,
 } from "./devicelist.js";
+import type { Identity } from "./identity.js";
 import { Device, maxDevices, onlyDevice, sameDevice } from "./mail.js";
 import type { Mailbox } from "./mailbox.js";
+import { checkDevice } from "./marks.js";
 import { Deadline, sleep } from "./patience.js";
 import type { Section } from "./section.js";
 import type { Store } from "./store.js";
@@ -41,12 +43,12 @@ export async function deviceKeyIn(store: Store, records: Map<string, Uint8Array>
 /** An identity's list of devices. */
 export class Devices {
   constructor(
-    private readonly network: Hex,
+    private readonly around: Section["around"],
     private readonly mailbox: Mailbox,
     private readonly sendRule: (payload: Uint8Array) => Promise<void>,
   ) {}
 
-  listOf = (rules: DeviceRule[]) => listDevices(this.network, rules);
+  listOf = (rules: DeviceRule[]) => listDevices(this.around.network.id, rules);
 
   rules = () => this.mailbox.deviceRules();
 
@@ -64,12 +66,25 @@ export class Devices {
     must(!isPlace(key) && !replaced.includes(key), `${key} cannot be added`);
     const list = await this.list();
     const old = findAll(list, replaced);
-    if (!find(list, key)) {
-      const room = list.devices.length - old.length < maxDevices;
-      must(room, `there may be up to ${maxDevices} devices, so remove one first`);
-      await this.write({ kind: joining, key, name });
-    }
+    await this.enlist(list, key, name, replaced);
     await this.unlist(list, old);
+  }
+
+  /**
+   * Adds a device to a list, if that has room once some others have gone. Several clients may do that at once. Each looks
+   * again after its rule has a receipt, and withdraws it if the list is then too long. If too many do, some find room next time.
+   */
+  private async enlist(list: DeviceList, key: Hex, name: string, going: Hex[]): Promise<void> {
+    const hasRoom = ({ devices }: DeviceList) => devices.filter((each) => ![key, ...going].includes(each.key)).length < maxDevices;
+    for (let wait = relistPause; ; wait *= 2) {
+      must(hasRoom(list), `there may be up to ${maxDevices} devices, so remove one first`);
+      if (find(list, key)) return;
+      await this.write({ kind: joining, key, name });
+      if (hasRoom(await this.list())) return;
+      await this.erase(key);
+      await sleep(relistPause + Math.random() * wait, this.around.closed); // so the others have withdrawn too
+      list = await this.list();
+    }
   }
 
   async remove(keys: Hex[]): Promise<void> {
@@ -99,6 +114,9 @@ export class Devices {
   }
 }
 
+/** Says whether a list awaits its first reader. */
+const isOpen = (list: DeviceList) => list.devices.length === 0 && !list.closed;
+
 /** Throws if any key is not listed, so that a mistyped one changes nothing. */
 function findAll(list: DeviceList, keys: Hex[]): ListedDevice[] {
   return [...new Set(keys)].map((key) => {
@@ -123,6 +141,8 @@ function checkCount(list: DeviceList, rules: DeviceRule[], own: DeviceRule): voi
 export interface Standing {
   /** False for an onlooker. */
   readonly acknowledges: boolean;
+  /** False for a reader that ignores the list. */
+  readonly goesByList: boolean;
   /** True once a quorum has confirmed its place. */
   readonly listed: boolean;
   /** True once a quorum has given the list, and the reader has begun to add itself. */
@@ -133,18 +153,28 @@ export interface Standing {
   readonly refused: AbortSignal | undefined;
   /** Resolves with the device for which it may sign now. */
   signing(): Promise<Device>;
+  /** Resolves once all that was acknowledged before the call may be signed. */
+  check(): Promise<void>;
   /** Hears of a member's refusal of a device, and says whether that named another list. */
   doubt(device: Device, error: unknown): boolean;
 }
 
 /** The standing of a reader that ignores the list. */
 export const unlisted = (acknowledges: boolean): Standing => ({
-  acknowledges, listed: true, latest: onlyDevice, refused: undefined,
-  signing: async () => onlyDevice, doubt: () => false,
+  acknowledges, goesByList: false, listed: true, latest: onlyDevice, refused: undefined,
+  signing: async () => onlyDevice, check: async () => {}, doubt: () => false,
 });
 
 /** Spaces the fetchings of the list, which any member can prompt. */
 const relistPause = 1_000;
+
+/**
+ * How often a reader fetches a list that is too long before it stops. A list is so for a moment while a device of a full
+ * one is replaced, or while too many are added at once.
+ */
+const overfullTries = 20;
+
+const namesAnotherList = (error: unknown) => error instanceof RefusedError && error.reason === "devices";
 
 /** How long a reading may wait for a quorum to give the list. */
 export const listWait = 3_000;
@@ -153,11 +183,13 @@ export const listWait = 3_000;
 const ownRuleWait = 10_000;
 
 /**
- * The standing of a device. An acknowledgement under an old list would drop mail that a newer device has not had. So
- * it signs none until a quorum has given the list, and none after a member has named another, until a quorum has again.
+ * The standing of a device. An acknowledgement under an old list would drop mail that a newer device has not had. One
+ * member that lags or lies is enough for that. So it signs for a message only once a quorum, asked after the application
+ * was done with that message, has taken its list for the section's.
  */
 export class Listed implements Standing {
   readonly acknowledges = true;
+  readonly goesByList = true;
   listed = false;
   enrolling = false;
   /** When it last asked for the list. */
@@ -174,6 +206,7 @@ export class Listed implements Standing {
   /** `own` is the rule with which it lists itself. */
   constructor(
     private readonly section: Section,
+    private readonly identity: Identity,
     private readonly devices: Devices,
     private readonly own: DeviceRule,
     records: Map<string, Uint8Array>,
@@ -189,8 +222,19 @@ export class Listed implements Standing {
     return (this.placing ??= this.place());
   }
 
+  async check(): Promise<void> {
+    for (;;) {
+      const device = await this.signing();
+      try {
+        return await checkDevice(this.section, this.identity, device, true);
+      } catch (error) {
+        if (!this.doubt(device, error)) throw error;
+      }
+    }
+  }
+
   doubt(device: Device, error: unknown): boolean {
-    if (!(error instanceof RefusedError) || error.reason !== "devices") return false;
+    if (!namesAnotherList(error)) return false;
     // The saved one is old, and no quorum gives the list.
     if (!this.listed && performance.now() - this.asked >= listWait) this.latest = onlyDevice;
     if (this.placed && sameDevice(device, this.latest)) {
@@ -205,7 +249,11 @@ export class Listed implements Standing {
     try {
       this.asked = performance.now();
       await this.rested;
-      const list = await this.listSelf();
+      let list = await this.listSelf();
+      for (let tries = 1; list.devices.length > maxDevices && tries < overfullTries; tries++) {
+        await sleep(relistPause, closed);
+        list = await this.listSelf();
+      }
       const device = placeIn(list, this.own.key);
       if (!sameDevice(device, this.latest)) await store.put("place", encode(Device, device));
       else if (this.listed) this.rested = sleep(relistPause, closed);
@@ -223,12 +271,12 @@ export class Listed implements Standing {
   /**
    * Returns a list that has this client, which it adds if the list admits it. Two readers may do that at once. Each
    * looks again after its rule has a receipt, so at least one sees the other, and withdraws before it has read.
-   * One whose rule gets no receipt goes on as if it had: members refuse it as soon as they hold any other list.
+   * One whose rule gets no receipt goes on as if it had, once a quorum has granted the mailbox to it alone.
    */
   private async listSelf(): Promise<DeviceList> {
     const { devices, own } = this;
     const { closed, onTrouble } = this.section.around;
-    const admits = (list: DeviceList) => (list.devices.length === 0 && !list.closed) || find(list, placeKey(own.number));
+    const admits = (list: DeviceList) => isOpen(list) || find(list, placeKey(own.number));
     for (;;) {
       const rules = await devices.rules();
       const before = devices.listOf(rules);
@@ -238,15 +286,32 @@ export class Listed implements Standing {
       }
       if (!admits(before)) throw new UnlistedError(own.key, before.devices);
       this.enrolling = true;
+      await this.checkFirst(before, false);
       const wait = new Deadline(ownRuleWait, closed);
       this.offer ??= devices.write(own).catch((error) => closed.aborted || onTrouble(error)).finally(() => (this.offer = undefined));
       await Promise.race([this.offer, wait.ended()]);
       wait.end();
-      const others = (await devices.rules()).filter(({ key }) => key !== own.key);
+      const after = await devices.rules();
+      await this.checkFirst(devices.listOf(after), true);
+      const others = after.filter(({ key }) => key !== own.key);
       if (admits(devices.listOf(others))) return devices.listOf([...others, own]);
       await this.offer; // a message cannot be taken back
       await devices.erase(own.key);
       await sleep(Math.random() * relistPause, closed);
+    }
+  }
+
+  /**
+   * Throws if a list is open, but the mailbox has a reader that found no room to list itself.
+   * With `claims`, this client becomes that reader otherwise.
+   */
+  private async checkFirst(list: DeviceList, claims: boolean): Promise<void> {
+    const { devices, own } = this;
+    if (!isOpen(list)) return;
+    try {
+      await checkDevice(this.section, this.identity, placeIn(devices.listOf([own]), own.key), claims);
+    } catch (error) {
+      throw namesAnotherList(error) ? new UnlistedError(own.key, (await devices.list()).devices) : error;
     }
   }
 

@@ -13,9 +13,13 @@ const epochsPerLifetime = 6;
 /** For how many epochs a client signs messages in a stream. */
 const writableEpochs = 12;
 
-export function epochAt({ founded, lifetime }: Calendar, time: number): number {
-  const length = Math.max(Math.floor(lifetime / epochsPerLifetime), 1);
-  return Math.min(1 + Math.floor(Math.max(time - founded, 0) / length), maxEpoch);
+/** For how many a section keeps the stream after that. */
+const keptEpochs = 48;
+
+const epochLength = ({ lifetime }: Calendar): number => Math.max(Math.floor(lifetime / epochsPerLifetime), 1);
+
+export function epochAt(network: Calendar, time: number): number {
+  return Math.min(1 + Math.floor(Math.max(time - network.founded, 0) / epochLength(network)), maxEpoch);
 }
 
 /** Returns a nonce's epoch, or 0 if it has no date. */
@@ -28,3 +32,13 @@ export const dated = (nonce: Hex, epoch: number): Hex =>
 /** Says whether a stream has a date, and is young enough for further messages. */
 export const writable = (network: Calendar, nonce: Hex): boolean =>
   epochOf(nonce) > 0 && epochAt(network, Date.now()) < epochOf(nonce) + writableEpochs;
+
+/** Says whether a section may have forgotten a stream by some time. */
+export const forgettable = (network: Calendar, nonce: Hex, time: number): boolean =>
+  epochOf(nonce) > 0 && epochAt(network, time) >= epochOf(nonce) + writableEpochs + keptEpochs;
+
+/**
+ * How far below its sender's clock a message may be ranked. The rank must stay above those of the streams that a section
+ * has forgotten, which were last written keptEpochs ago.
+ */
+export const rankLeeway = (network: Calendar): number => Math.min(3_600_000, (keptEpochs / 4) * epochLength(network));

@@ -9,9 +9,6 @@ import type { Hex } from "./wire.js";
 /** The ranks in a millisecond. */
 const step = 1024n;
 
-/** How far below its clock a message that has asked may be ranked. It must stay above the streams that the section has forgotten. */
-const leeway = 3_600_000;
-
 const rankAt = (time: number): bigint => BigInt(Math.max(time, 1)) * step;
 
 /** What a client has learnt of its identity's earlier clients, and the clock of its ranks. It is never saved, since a store may be old. */
@@ -22,7 +19,8 @@ export class History {
   private floor = 0n;
   private checked?: SignedRank;
 
-  constructor(private readonly network: Hex, private readonly sender: Hex) {}
+  /** `leeway` is the network's rankLeeway. */
+  constructor(private readonly network: Hex, private readonly sender: Hex, private readonly leeway: number) {}
 
   get known(): boolean {
     return this.awaited !== undefined;
@@ -39,7 +37,7 @@ export class History {
   }
 
   /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */
-  follow(above: bigint, least = rankAt(Date.now() - leeway)): bigint {
+  follow(above: bigint, least = rankAt(Date.now() - this.leeway)): bigint {
     const rank = greater(above + 1n, least) | 1n;
     this.floor = greater(this.floor, (rank / step + 1n) * step);
     this.tick();

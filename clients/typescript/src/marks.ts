@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import * as api from "./api.js";
 import type { History } from "./history.js";
 import type { Identity } from "./identity.js";
-import { type Ack, type Device, markedDigest, type Marks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
+import { type Ack, type Device, markedDigest, type Marks, maxMarks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
 import { greater } from "./order.js";
 import { Deadline, sleep } from "./patience.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
@@ -169,6 +169,45 @@ async function canvass<T>(section: Section, identity: Identity, topic: Topic, ne
   return result;
 }
 
+/** Whom a question about inboxes is asked as. A reader that `goesByList` must hear if members have another list. */
+export interface Asker {
+  identity: Identity;
+  device: Device;
+  goesByList: boolean;
+}
+
+/**
+ * Is a canvass whose answer depends on the device. If the asker goes by the list, it leaves out the members that do not
+ * take that device, and throws a refusal once an honest one is among those.
+ */
+async function canvassAs<T>(
+  section: Section, { identity, device, goesByList }: Asker, topic: Partial<Topic>,
+  newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal,
+): Promise<T | undefined> {
+  const outcome = await canvass(section, identity, { box: "inbox", streams: [], acks: [], device, ...topic }, (roster) => {
+    const [tally, refusing] = [newTally(roster), new Set<Hex>()];
+    return (from, word): T | api.RefusedError | undefined => {
+      if (!goesByList || !word.past.own) return (refusing.delete(from), tally(from, word));
+      if (refusing.add(from).size < witnesses(roster)) return undefined;
+      return new api.RefusedError("devices", "the identity has another list of devices");
+    };
+  }, signal);
+  if (outcome instanceof api.RefusedError) throw outcome;
+  return outcome;
+}
+
+/**
+ * Resolves once a quorum takes a device for one of an identity's, and throws a refusal if an honest member does not.
+ * With `claims`, a mailbox that has no list is granted to that device alone.
+ */
+export async function checkDevice(section: Section, identity: Identity, device: Device, claims: boolean): Promise<void> {
+  await canvassAs(section, { identity, device, goesByList: true }, { claims }, (roster) => {
+    const agreeing = new Set<Hex>();
+    return (from) => agreeing.add(from).size >= quorum(roster) || undefined;
+  });
+  section.around.closed.throwIfAborted();
+}
+
 /** The highest rank that a quorum gives, whether all of those do, and whether they have delivered the message that was asked about. */
 export interface Past {
   top: bigint;
@@ -277,7 +316,7 @@ export async function claim(section: Section, identity: Identity, place: Place, 
 /** Asks about no stream, which shows those that have no acknowledgement. */
 export function askUntouched(section: Section, identity: Identity, signal?: AbortSignal): Promise<Recalled | undefined> {
   const deadline = new Deadline(aheadTime, signal);
-  return recall(section, identity, onlyDevice, [], deadline.signal).finally(() => deadline.end());
+  return recall(section, { identity, device: onlyDevice, goesByList: false }, [], deadline.signal).finally(() => deadline.end());
 }
 
 /** Learns whether the section has lost a place that has a receipt. */
@@ -293,7 +332,7 @@ export interface Recalled {
 }
 
 /** Learns how far some streams are acknowledged. */
-export function recall(section: Section, identity: Identity, device: Device, streams: Stream[], signal?: AbortSignal, reached: bigint[] = []): Promise<Recalled | undefined> {
+export function recall(section: Section, asker: Asker, streams: Stream[], signal?: AbortSignal, reached: bigint[] = []): Promise<Recalled | undefined> {
   const newTally = (roster: Hex[]): Tally<Recalled> => {
     const [tally, words] = [tallyAcknowledged(roster, streams.length), new Map<Hex, Word>()];
     return (from, word) => {
@@ -302,32 +341,67 @@ export function recall(section: Section, identity: Identity, device: Device, str
       return numbers && { numbers, words: [...words.values()], witnesses: witnesses(roster), quorum: quorum(roster) };
     };
   };
-  return canvass(section, identity, { box: "inbox", streams, reached, device, acks: [] }, newTally, signal);
+  return canvassAs(section, asker, { streams, reached }, newTally, signal);
 }
 
-/** Learns a count that follows from each member's word on some streams. A third can neither add to it, nor hide what was confirmed. */
-export async function agreedCount(section: Section, identity: Identity, device: Device, streams: Stream[], count: (word: Word) => bigint, signal?: AbortSignal): Promise<bigint | undefined> {
-  const newTally = (roster: Hex[]): Tally<bigint[]> => {
-    const tally = tallyAcknowledged(roster, 1);
-    return (from, word) => (word.acknowledged.length === streams.length ? tally(from, { ...word, acknowledged: [count(word)] }) : undefined);
+/** How often a member answers each question of a count, before it counts though its answers differ. */
+const steadyTries = 3;
+
+/**
+ * Learns a count that follows from each member's word on some streams, in as many questions as those take. A third can
+ * neither add to it, nor hide what was confirmed. If a member's words differ, `count` is given its lowest `allDropped`.
+ */
+export async function agreedCount(
+  section: Section, asker: Asker, streams: Stream[],
+  count: (word: Pick<Word, "allDropped" | "acknowledged">) => bigint, signal?: AbortSignal,
+): Promise<bigint | undefined> {
+  const length = Math.max(Math.ceil(streams.length / maxMarks), 1);
+  const batches = Array.from({ length }, (_, at) => streams.slice(at * maxMarks, (at + 1) * maxMarks));
+  type Said = { words: (Word | undefined)[]; heard: number };
+  const terms = new Map<Hex, { agree: Tally<bigint[]>; said: Map<Hex, Said> }>();
+  const tallyOf = (batch: number) => (roster: Hex[]): Tally<bigint[]> => {
+    const { id } = section.verifier.home;
+    const term = terms.get(id) ?? { agree: tallyAcknowledged(roster, 1), said: new Map<Hex, Said>() };
+    terms.set(id, term);
+    return (from, word) => {
+      if (word.acknowledged.length !== batches[batch]!.length) return undefined;
+      const said = term.said.get(from) ?? { words: [], heard: 0 };
+      term.said.set(from, said);
+      [said.words[batch], said.heard] = [word, said.heard + 1];
+      const words = said.words.filter((each) => each !== undefined);
+      const allDropped = words.map((each) => each.allDropped).reduce((a, b) => (a < b ? a : b));
+      const steady = words.every((each) => each.allDropped === allDropped) || said.heard >= steadyTries * length;
+      if (words.length < length || !steady) return undefined;
+      const acknowledged = words.flatMap((each) => each.acknowledged);
+      return term.agree(from, { ...word, acknowledged: [count({ allDropped, acknowledged })] });
+    };
   };
-  return (await canvass(section, identity, { box: "inbox", streams, device, acks: [] }, newTally, signal))?.[0];
+  const over = new Deadline(Infinity, signal);
+  const asking = batches.map((some, at) => canvassAs(section, asker, { streams: some }, tallyOf(at), over.signal));
+  return (await Promise.race(asking).finally(() => over.end()))?.[0];
 }
 
 /** Has a quorum put some acknowledgements on disk, and returns the losses of any whose mail was rolled back. It throws the refusal of a member that has another list of devices. */
-export function confirm(section: Section, identity: Identity, device: Device, acks: Ack[], shortfalls: Shortfalls, signal?: AbortSignal): Promise<RollbackError[] | undefined> {
-  const [streams, reached] = [acks.map(({ stream }) => stream), acks.map(({ position }) => position.number)];
+export async function confirm(section: Section, identity: Identity, device: Device, acks: Ack[], shortfalls: Shortfalls, signal?: AbortSignal): Promise<RollbackError[] | undefined> {
+  const [streams, numbers] = [acks.map(({ stream }) => stream), acks.map(({ position }) => position.number)];
+  // Members confirm an old stream that they lack as far as it has `reached`, since they may have forgotten it.
+  const waits = streams.map((stream) => shortfalls.expected(stream));
+  const reached = numbers.map((number, at) => (waits[at] ? 0n : number));
   const newTally = (roster: Hex[]): Tally<RollbackError[]> => {
     const [heads, stored] = [new Heads(roster, acks.length), new Map<Hex, bigint[]>()];
-    const isStored = (at: number) => [...stored.values()].filter((numbers) => numbers[at]! >= reached[at]!).length >= quorum(roster);
+    const isStored = (at: number) => [...stored.values()].filter((said) => said[at]! >= numbers[at]!).length >= quorum(roster);
     return (from, word) => {
       if (word.acknowledged.length !== acks.length) return undefined;
       stored.set(from, word.acknowledged);
       heads.add(from, word);
       if (stored.size < quorum(roster)) return undefined;
-      const losses = acks.map((ack, at) => shortfalls.judge(heads, at, ack));
+      const losses = acks.map((ack, at) => (waits[at] ? undefined : shortfalls.judge(heads, at, ack)));
       return losses.every((loss, at) => loss || isStored(at)) ? losses.filter((loss) => loss !== undefined) : undefined;
     };
   };
-  return canvass(section, identity, { box: "inbox", streams, reached, device, acks }, newTally, signal);
+  const expecting = new Deadline(Math.min(...waits.filter(Boolean)), signal);
+  const topic: Topic = { box: "inbox", streams, reached, device, acks };
+  const losses = await canvass(section, identity, topic, newTally, expecting.signal).finally(() => expecting.end());
+  if (losses || signal?.aborted || section.around.closed.aborted) return losses;
+  return confirm(section, identity, device, acks, shortfalls, signal);
 }

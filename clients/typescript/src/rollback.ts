@@ -99,6 +99,16 @@ export class Shortfalls {
     this.setLacking(stream, undefined);
   }
 
+  /** Notes that a message which has been read may reach most members only at some time, and counts as lacking from then. */
+  expect(stream: Stream, until: number): void {
+    if (until - (this.lacking.get(streamID(stream)) ?? 0) > arrivalTime) this.setLacking(stream, until);
+  }
+
+  /** Returns for how much longer a stream's message may be on its way to the members. */
+  expected(stream: Stream): number {
+    return Math.max((this.lacking.get(streamID(stream)) ?? 0) - Date.now(), 0);
+  }
+
   /** Takes what the members have said of an acknowledged place, and returns its loss if that is certain by now. */
   judge(heads: Heads, box: number, { stream, position: { number } }: Place): RollbackError | undefined {
     const [id, head] = [streamID(stream), heads.lost(box, number)];

@@ -104,6 +104,28 @@ suite("several devices", { timeout: 120_000 }, () => {
     assert.equal((await drain(phone)).length, 0);
   });
 
+  test("flushed mail does not return to an old store once the list has changed, and is still dropped", async (t) => {
+    const [sender, bob, store, backup] = [await open(t, new Identity()), new Identity(), memoryStore(), memoryStore()];
+    const [phone, laptop] = [await open(t, bob, { store }), await open(t, bob)];
+    await drain(phone);
+    for (const [name, value] of await store.load()) await backup.put(name, value);
+    await laptop.addDevice(laptop.deviceKey);
+    await sender.send(bob.toString(), "1");
+    assert.equal(await take(phone), "1");
+    await phone.close();
+    await laptop.removeDevice(laptop.deviceKey);
+    const restored = await open(t, bob, { store: backup });
+    assert.deepEqual([await take(restored), await restored.missed(), await waiting(restored)], ["", 1, 0]);
+  });
+
+  test("additions at the same time leave no list that is too long", async (t) => {
+    const client = await open(t, new Identity());
+    const add = (at: number) => client.addDevice(String(10 + at).repeat(8));
+    await Promise.all([0, 1, 2, 3, 4, 5, 6].map(add));
+    const added = (await Promise.allSettled([7, 8, 9].map(add))).filter(({ status }) => status === "fulfilled");
+    assert.deepEqual([added.length, (await client.devices()).length], [1, 8]);
+  });
+
   test("the two clients share a list", async (t) => {
     await local.go("keygen", "shared");
     const bob = await local.identity("shared");

@@ -52,7 +52,7 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
   } as unknown as Section;
   const sender = new Identity();
   const stream = { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) };
-  void askPast(section, sender, [{ stream, position: start }], new History(zeros, sender.key)).then((answer) => (outcome.past = answer?.result));
+  void askPast(section, sender, [{ stream, position: start }], new History(zeros, sender.key, 0)).then((answer) => (outcome.past = answer?.result));
   for (; now < 1_000 * seconds && !outcome.past; now += 100) {
     t.mock.timers.tick(100);
     await settle();

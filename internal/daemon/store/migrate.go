@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 6
+const Version = 7
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -26,6 +26,8 @@ var migrations = map[int]migration{
 	4: stream.RebuildPasts,
 	// Format 6 adds tallies, and outboxes that end while in doubt.
 	5: func(kv.Store) {},
+	// Format 7 adds the devices' cursors to inboxes, which space.Open makes from the parts.
+	6: func(kv.Store) {},
 }
 
 // migrationsFrom returns the steps from a store's format to Version.

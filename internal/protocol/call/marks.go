@@ -44,7 +44,8 @@ type Question struct {
 	Acks   []mail.Ack // to be taken first
 	// Again says that the members have not agreed for a while, so that some may be behind.
 	Again bool
-	// Claims asks for the sole right to the number after Reached in the first outbox. Past.Own refuses that.
+	// Claims asks for the sole right to the number after Reached in the first outbox, or for Device to read a mailbox
+	// that has no list. Past.Own refuses that.
 	Claims bool
 }
 
@@ -110,7 +111,9 @@ type Word struct {
 // Past tells of the streams from one sender to one recipient that have had a receipt.
 type Past struct {
 	Top mail.SignedRank // their highest
-	Own bool            // the message after Reached, in the stream that was asked about, has had one too
+	// Own says that the message after Reached, in the stream that was asked about, has had one too.
+	// To a question about inboxes it says that the member does not take the Device for one of the asker's.
+	Own bool
 }
 
 // Sent is what a client must know of all that its identity has sent, to rank mail without asking again.

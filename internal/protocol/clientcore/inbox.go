@@ -21,9 +21,19 @@ type cursor struct {
 	yielded, acked mail.Position
 	skips          []Skip // between the two
 	bound          []Bind
-	confirmed      uint64 // so far a quorum is known to have held the stream
-	untold         bool   // the section is yet to be told of acked
-	reminded       bool   // a member had not heard of acked, so the others may not have either
+	elsewhere      mail.Position // so far the section says that this device has acknowledged it, with other state
+	checked        mail.Position // so far it was done with when a quorum last confirmed the list of devices
+	confirmed      uint64        // so far a quorum is known to have held the stream
+	untold         bool          // the section is yet to be told of acked
+	reminded       bool          // a member had not heard of acked, so the others may not have either
+}
+
+// done returns how far the device needs the stream no longer.
+func (at cursor) done() mail.Position {
+	if at.elsewhere.Number > at.acked.Number {
+		return at.elsewhere
+	}
+	return at.acked
 }
 
 // inbox decides which letters are genuine and next, and looks after acknowledgements.
@@ -32,6 +42,7 @@ type inbox struct {
 	identity *Identity
 	cursors  map[mail.Stream]cursor
 	senders  map[quorum.PublicKey]*correspondent
+	missed   uint64 // the highest that a CountMissed has given
 	// unconfirmed are the streams whose acknowledgements no quorum is known to have on disk.
 	unconfirmed map[mail.Stream]bool
 	lacking     map[mail.Stream]time.Time // since when no member has held the acknowledged letter of some of those
@@ -44,6 +55,7 @@ type inbox struct {
 	standing      standing
 	asked         time.Time // for the list, while it was unplaced
 	awaitingPlace []waiter
+	list          listCheck
 	reader        *reader // the latest
 }
 
@@ -52,7 +64,7 @@ func (m *Machine) inboxOf(id *Identity) *inbox {
 		id.inbox = &inbox{
 			m: m, identity: id, cursors: map[mail.Stream]cursor{}, senders: map[quorum.PublicKey]*correspondent{},
 			unconfirmed: map[mail.Stream]bool{}, salvaged: map[mail.Stream]mail.Position{},
-			lacking: map[mail.Stream]time.Time{},
+			lacking: map[mail.Stream]time.Time{}, list: listCheck{next: map[mail.Stream]mail.Position{}},
 		}
 		if id.Acking == AsListed {
 			id.inbox.standing = unplaced
@@ -215,11 +227,11 @@ func (in *inbox) genuine(sc *scope, from *member, a *mail.Attestation, checked m
 	})
 }
 
-// sign acknowledges some streams as far as their cursors say. The inbox must be placed.
+// sign acknowledges some streams as far as they are signable. The inbox must be placed.
 func (in *inbox) sign(streams []mail.Stream) []mail.Ack {
 	acks := make([]mail.Ack, len(streams))
 	for i, stream := range streams {
-		acks[i] = in.identity.Device.Ack(in.m.network, in.identity.Secret, stream, in.cursors[stream].acked)
+		acks[i] = in.identity.Device.Ack(in.m.network, in.identity.Secret, stream, in.signable(stream))
 	}
 	return acks
 }
@@ -231,13 +243,14 @@ func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
 	for i := range runs {
 		stream, messages := runs[i].Attestation.Stream, runs[i].Messages
 		at := in.cursors[stream]
-		if len(messages) > 0 && messages[0].After.Number < at.acked.Number && in.identity.Acking != AsNobody {
+		if len(messages) > 0 && messages[0].After.Number < at.done().Number && in.identity.Acking != AsNobody {
 			streams = append(streams, stream)
 			at.reminded, in.unconfirmed[stream] = true, true
 			in.cursors[stream] = at
 		}
 	}
-	if len(streams) == 0 || in.standing != placed {
+	unchecked := slices.ContainsFunc(streams, func(s mail.Stream) bool { return in.signable(s) != in.cursors[s].done() })
+	if len(streams) == 0 || in.standing != placed || unchecked {
 		in.tellSoon(streams...)
 		then()
 		return
@@ -282,6 +295,18 @@ func (in *inbox) ackOne(stream mail.Stream, position mail.Position) {
 	in.tellSoon(stream)
 }
 
+// ackAgain is for a letter that is served though the device's cursor in the section has passed it. Members drop mail
+// only once they have every device's acknowledgement under one list, so that one is given again.
+func (in *inbox) ackAgain(stream mail.Stream, position mail.Position) {
+	at := in.cursors[stream]
+	if position.Number <= at.done().Number || in.readingAs() == (mail.Device{}) {
+		return
+	}
+	at.elsewhere, in.unconfirmed[stream] = position, true
+	in.cursors[stream] = at
+	in.tellSoon(stream)
+}
+
 // tellSoon has the section told how far some streams are acknowledged.
 func (in *inbox) tellSoon(streams ...mail.Stream) {
 	for _, stream := range streams {
@@ -306,7 +331,7 @@ func (in *inbox) tell() {
 	}
 	in.untold = nil
 	in.m.section.retry(&in.scope, func(to *member, done func(error)) {
-		in.whenPlaced(&in.scope, func(err error) {
+		in.whenSignable(&in.scope, streams, func(err error) {
 			if err != nil {
 				done(nil) // if the device is listed later, it is served that mail again, and reminds the section
 				return

@@ -19,10 +19,6 @@ import (
 // The sender shows it to nobody until a quorum has given its highest rank, each member once all that it held when first asked
 // has a receipt. Whatever was accepted before is held by an honest one of that quorum, so it is now delivered, and ranked lower.
 
-// rankLeeway is how far below its clock a message that has asked may be ranked. The lower it is, the slower may be the clock of
-// another client that sends next. It must stay above the ranks of the streams that the section has forgotten.
-const rankLeeway = time.Hour
-
 var errUnranked = errors.New("too few members agree that the earlier mail to this recipient is delivered")
 
 // ordering is what a stream knows of its place among its sender's.
@@ -231,7 +227,8 @@ func (s *Stream) rank(past *pastTally) {
 // message that follows the same rank as this one must still come after it.
 func (s *Stream) signAbove(above uint64, waited bool) {
 	const refusedStep, restoredStep, freshStep = 1, 3, 5
-	first, least, step := &s.queue[0].Message, mail.RankAt(s.m.now.Add(-rankLeeway)), uint64(freshStep)
+	first, step := &s.queue[0].Message, uint64(freshStep)
+	least := mail.RankAt(s.m.now.Add(-mail.RankLeeway(s.m.network)))
 	if s.queue[0].rewrite == nil {
 		step = restoredStep
 	}

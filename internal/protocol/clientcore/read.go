@@ -138,8 +138,10 @@ func (r *reader) seen() (seen call.Seen) {
 	})
 	for _, stream := range r.streams {
 		// Members leave out what a device has acknowledged. One that has lost that must serve it again, or the mail would never be dropped.
+		// A stream that has come further is always named, or each member would begin a long file again.
 		at := r.cursors[stream]
-		if left := r.readingAs().Shared() && r.verifiedTo(stream) == at.acked; !left && !at.reminded && len(seen) < call.MaxSeen {
+		left := (r.readingAs().Shared() || at.reminded) && r.verifiedTo(stream) == at.acked
+		if !left && len(seen) < call.MaxSeen {
 			seen = append(seen, call.CursorAt(stream, r.verifiedTo(stream).Number))
 		}
 	}
@@ -242,6 +244,7 @@ func (r *reader) take(letter *Signed, others uint64) bool {
 	stream := letter.Message.Stream
 	acked, recalled := r.recalled[stream]
 	if letter.Position.Number <= acked {
+		r.ackAgain(stream, letter.Position)
 		return false
 	}
 	if r.early(letter, others) {
@@ -253,6 +256,7 @@ func (r *reader) take(letter *Signed, others uint64) bool {
 	skipped, fresh := r.advance(letter)
 	if fresh {
 		r.haste.feed(stream.Sender)
+		r.expectRecording(stream)
 		unchecked := r.unchecked || r.identity.Recall && !recalled
 		missed := r.sender(stream.Sender).yielded(letter, skipped, acked)
 		r.wanted, r.task.trouble = false, nil

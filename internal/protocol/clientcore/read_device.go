@@ -11,7 +11,7 @@ import (
 
 // An acknowledgement under an old list of devices would drop mail that a newer device has not had. So a reader signs
 // none until its driver has had the list from a quorum, and none after a member has named another list, until the
-// driver has had it again. In between it asks nobody.
+// driver has had it again. read_list.go has it find out in time.
 
 // Acking is whom an identity's acknowledgements speak for.
 type Acking uint8
@@ -78,6 +78,9 @@ func (in SetDevice) apply(m *Machine) {
 	if in.Err == nil {
 		inbox.standing = placed
 		if in.Device != in.Identity.Device {
+			if r := inbox.reader; r != nil && in.Identity.Device.Shared() {
+				r.expectReminders()
+			}
 			in.Identity.Device = in.Device
 			m.save(in.Identity, []byte{tableDevice}, wire.Encode(&in.Device))
 		}
@@ -89,6 +92,15 @@ func (in SetDevice) apply(m *Machine) {
 	}
 	m.release(inbox.awaitingPlace, in.Err)
 	inbox.awaitingPlace = nil
+}
+
+// expectReminders has members serve again what was acknowledged under a list that has changed, and so still waits.
+func (r *reader) expectReminders() {
+	for _, stream := range r.streams {
+		at := r.cursors[stream]
+		at.reminded = true
+		r.cursors[stream] = at
+	}
 }
 
 // whenPlaced goes on once the inbox may sign, or with the reason why it may not.

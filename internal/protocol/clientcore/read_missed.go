@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -72,41 +73,98 @@ type CountMissed struct {
 }
 
 func (c CountMissed) apply(m *Machine) {
-	in := m.inboxOf(c.Identity)
-	// What it has had of other streams than these is acknowledged, and so is in the members' counts.
-	var open, unconfirmed []mail.Stream
+	c.Task.trouble = errUncounted
+	m.inboxOf(c.Identity).countMissed(c, true)
+}
+
+// steadyTries is how often a member answers each question of a count, before it counts though its answers differ.
+const steadyTries = 3
+
+// missedCount is one CountMissed. It asks about all the streams in which the members' counts may lack letters that
+// have been had here, in as many questions as that takes.
+type missedCount struct {
+	*inbox
+	batches [][]mail.Stream
+	key     chain.Ref
+	words   map[quorum.PublicKey][]*call.Word // each member's latest under that key, by batch
+	heard   map[quorum.PublicKey]int
+	agree   tally
+	missed  [1]call.Number
+}
+
+// countMissed fetches the list of devices first, if it may relist and members go by another.
+func (in *inbox) countMissed(request CountMissed, relist bool) {
+	var open []mail.Stream
 	for stream, at := range in.cursors {
-		if at.yielded != at.acked {
+		if at.yielded != at.acked || in.unconfirmed[stream] {
 			open = append(open, stream)
-		} else if in.unconfirmed[stream] {
-			unconfirmed = append(unconfirmed, stream)
 		}
 	}
 	slices.SortFunc(open, compareStreams)
-	slices.SortFunc(unconfirmed, compareStreams)
-	open = append(open, unconfirmed...)
-	q := call.Question{Box: mail.Inbox, Device: c.Identity.Device, Streams: open[:min(len(open), call.MaxMarks)]}
-	missed := make([]call.Number, 1)
-	c.Task.trouble = errUncounted
-	m.quorumRead(&c.Task.scope, c.Identity, q, func(roster quorum.Roster) tally {
-		agree := recollection(roster, missed)
-		return func(from quorum.PublicKey, answer *call.Word) bool {
-			return len(answer.Acknowledged) == len(q.Streams) && agree(from, &call.Word{Acknowledged: []call.Number{in.allMissed(q.Streams, answer)}})
+	c := &missedCount{inbox: in, batches: slices.Collect(slices.Chunk(open, call.MaxMarks))}
+	if len(open) == 0 {
+		c.batches = [][]mail.Stream{nil}
+	}
+	asking, device := &scope{parent: &request.Task.scope}, in.identity.Device
+	then := func(refusal error) {
+		in.m.end(asking)
+		if refusal != nil {
+			in.doubt(device, refusal)
+			in.whenPlaced(&request.Task.scope, func(err error) { in.countMissed(request, err == nil) })
+			return
 		}
-	}, func() {
-		*c.Count = uint64(missed[0])
-		m.finish(c.Task, nil)
-	})
+		in.missed = max(in.missed, uint64(c.missed[0]))
+		*request.Count = in.missed
+		in.m.finish(request.Task, nil)
+	}
+	for i, streams := range c.batches {
+		q := call.Question{Box: mail.Inbox, Device: device, Streams: streams}
+		newTally := func(roster quorum.Roster) tally { return c.tally(roster, i) }
+		if relist {
+			in.askAsDevice(asking, q, newTally, then)
+		} else {
+			in.m.quorumRead(asking, in.identity, q, newTally, func() { then(nil) })
+		}
+	}
 }
 
-// allMissed returns how many letters have been missed by one member's word.
-func (in *inbox) allMissed(streams []mail.Stream, word *call.Word) call.Number {
-	known, had := uint64(word.AllDropped), uint64(0)
-	for i, stream := range streams {
-		known += in.kept(stream, word.Acknowledged[i])
+// tally takes the words about one batch, under the section's present key.
+func (c *missedCount) tally(roster quorum.Roster, batch int) tally {
+	key := c.m.section.key.Ref
+	if key != c.key {
+		c.key, c.agree = key, recollection(roster, c.missed[:])
+		c.words, c.heard = map[quorum.PublicKey][]*call.Word{}, map[quorum.PublicKey]int{}
 	}
-	for _, c := range in.senders {
-		had += c.had()
+	return func(from quorum.PublicKey, word *call.Word) bool {
+		return key == c.key && len(word.Acknowledged) == len(c.batches[batch]) && c.add(from, batch, word)
 	}
-	return call.Number(beyond(known, had))
+}
+
+// add takes a member's word, and reports whether the count is agreed. An acknowledgement that reaches the member
+// between two of its words makes its count too low, and never too high.
+func (c *missedCount) add(from quorum.PublicKey, batch int, word *call.Word) bool {
+	if c.words[from] == nil {
+		c.words[from] = make([]*call.Word, len(c.batches))
+	}
+	words := c.words[from]
+	words[batch] = word
+	c.heard[from]++
+	if slices.Contains(words, nil) {
+		return false
+	}
+	least, most := word.AllDropped, word.AllDropped
+	var kept, had uint64
+	for b, streams := range c.batches {
+		least, most = min(least, words[b].AllDropped), max(most, words[b].AllDropped)
+		for i, stream := range streams {
+			kept += c.kept(stream, words[b].Acknowledged[i])
+		}
+	}
+	if least != most && c.heard[from] < steadyTries*len(c.batches) {
+		return false
+	}
+	for _, sender := range c.senders {
+		had += sender.had()
+	}
+	return c.agree(from, &call.Word{Acknowledged: []call.Number{call.Number(beyond(uint64(least)+kept, had))}})
 }

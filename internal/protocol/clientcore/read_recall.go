@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -38,7 +39,7 @@ func (in *inbox) confirm(t *Task, streams []mail.Stream) {
 		in.m.finish(t, nil)
 		return
 	}
-	in.whenPlaced(&t.scope, func(err error) {
+	in.whenSignable(&t.scope, streams, func(err error) {
 		if err != nil {
 			in.m.finish(t, err)
 			return
@@ -52,28 +53,41 @@ func (in *inbox) confirm(t *Task, streams []mail.Stream) {
 // store has a quorum take the acknowledgements of a question, which are those of the first of some streams.
 // If a member has another list of devices, they are signed again once that has been fetched.
 func (in *inbox) store(t *Task, q call.Question, streams []mail.Stream) {
+	asking := &scope{parent: &t.scope}
+	goOn := func(left []mail.Stream) {
+		in.m.end(asking)
+		in.confirm(t, left)
+	}
 	for _, ack := range q.Acks {
-		q.Reached = append(q.Reached, call.Number(ack.Position.Number))
+		reached := call.Number(ack.Position.Number)
+		if wait := in.expected(ack.Stream); wait > 0 {
+			reached = 0
+			in.m.set(new(timer.Timer), asking, wait, func() { goOn(streams) })
+		}
+		q.Reached = append(q.Reached, reached)
 	}
 	var tallied *storeTally
 	newTally := func(roster quorum.Roster) tally {
-		tallied = &storeTally{inbox: in, acks: q.Acks, said: newHeads(roster, len(q.Acks)), stored: map[quorum.PublicKey][]call.Number{}}
+		tallied = &storeTally{
+			inbox: in, acks: q.Acks, reached: q.Reached,
+			said: newHeads(roster, len(q.Acks)), stored: map[quorum.PublicKey][]call.Number{},
+		}
 		return tallied.add
 	}
-	c := in.m.quorumRead(&t.scope, in.identity, q, newTally, func() {
+	c := in.m.quorumRead(asking, in.identity, q, newTally, func() {
 		tallied.conclude()
 		for _, ack := range q.Acks {
-			if in.cursors[ack.Stream].acked == ack.Position {
+			if in.cursors[ack.Stream].done() == ack.Position {
 				delete(in.unconfirmed, ack.Stream)
 				in.saveCursor(ack.Stream)
 			}
 		}
-		in.confirm(t, streams[len(q.Acks):])
+		goOn(streams[len(q.Acks):])
 	})
 	if in.identity.Acking == AsListed {
 		c.outdated = func() {
 			in.doubt(q.Device, mail.ErrDevices)
-			in.confirm(t, streams)
+			goOn(streams)
 		}
 	}
 }
@@ -165,7 +179,16 @@ func (r *reader) recall(sc *scope, b *batch, then func()) {
 	r.asking, r.task.trouble = &scope{parent: &r.task.scope}, errUnrecalled
 	newTally := func(roster quorum.Roster) tally { return recollection(roster, acked) }
 	var c *quorumRead
-	c = r.m.quorumRead(r.asking, r.identity, q, newTally, func() {
+	c = r.askAsDevice(r.asking, q, newTally, func(refusal error) {
+		if refusal != nil {
+			r.doubt(q.Device, refusal)
+			r.whenPlaced(r.asking, func(err error) {
+				if err == nil { // or else the reading ends
+					r.endRecall()
+				}
+			})
+			return
+		}
 		r.noteMissed(q.Streams, c.heard)
 		r.noteUntouched(c.heard)
 		for i, stream := range q.Streams {

@@ -24,9 +24,10 @@ const arrivalTime = 30 * time.Second
 // storeTally has had enough once each of some acknowledgements is stored by a quorum, or its letter is lost.
 type storeTally struct {
 	*inbox
-	acks   []mail.Ack
-	said   *heads
-	stored map[quorum.PublicKey][]call.Number
+	acks    []mail.Ack
+	reached []call.Number // 0 for a letter that is expected, and so cannot be lost yet
+	said    *heads
+	stored  map[quorum.PublicKey][]call.Number
 }
 
 func (t *storeTally) add(from quorum.PublicKey, word *call.Word) bool {
@@ -37,6 +38,10 @@ func (t *storeTally) add(from quorum.PublicKey, word *call.Word) bool {
 	t.said.add(from, word)
 	enough := true
 	for i := range t.acks {
+		if t.reached[i] == 0 {
+			enough = enough && t.isStored(i)
+			continue
+		}
 		t.watch(i)
 		enough = enough && (t.isStored(i) || t.isLost(i))
 	}
@@ -79,7 +84,7 @@ func (t *storeTally) conclude() {
 		at.confirmed = max(at.confirmed, ack.Position.Number)
 		t.cursors[ack.Stream] = at
 		t.setLacking(ack.Stream, time.Time{})
-		if head, lost := t.said.lost(i, ack.Position.Number); lost {
+		if head, lost := t.said.lost(i, ack.Position.Number); lost && t.reached[i] > 0 {
 			t.m.report(RolledBack{t.identity, mail.Inbox, ack.Stream, head + 1, ack.Position.Number, 0, false})
 		}
 	}

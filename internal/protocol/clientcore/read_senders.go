@@ -78,6 +78,19 @@ func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (misse
 	return missed
 }
 
+// HasYielded reports whether each of a stream's letters up to a number has been yielded to an identity, or is among
+// some that were acknowledged elsewhere.
+func (m *Machine) HasYielded(id *Identity, stream mail.Stream, number uint64, skips []Skip) bool {
+	at := m.inboxOf(id).cursors[stream]
+	reached := max(at.yielded.Number, at.elsewhere.Number)
+	for _, skip := range skips {
+		if skip.after <= reached {
+			reached = max(reached, skip.to)
+		}
+	}
+	return number <= reached
+}
+
 // inherit notes that an earlier machine has yielded a stream up to a position which this one has not reached, and has told of its skips.
 func (in *inbox) inherit(stream mail.Stream, position mail.Position, skips []Skip) {
 	at, c := in.cursors[stream], in.sender(stream.Sender)

@@ -90,6 +90,7 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 			}
 			mb.Env.Charge(host, -delivery.UsefulCall-quota.Bytes(AckBytes))
 		}
+		mb.Space.MoveCursors(ack.Stream) // even a known part may have come before its list
 	}
 	return err
 }
@@ -150,11 +151,13 @@ func (mb *Mailbox) tryAck(ack *mail.Ack) (settled bool) {
 	case mb.Space.CheckDevice(ack.Stream.Recipient, ack.Device) != nil: // it may be from before the list changed
 	case !mb.Ledger.Holds(e, ack.Position) || !mb.Ledger.Acknowledge(ack):
 		mb.Env.Reject("acknowledgement", mail.ErrSignature)
+	default:
+		mb.Space.MoveCursors(ack.Stream)
 	}
 	return true
 }
 
-// RepeatAcks tells some members the acknowledgements that a reader asks about, and returns their number. No repair would bring them a single device's.
+// RepeatAcks tells some members the acknowledgements that a reader asks about, and returns their number. That is sooner than repair.
 func (mb *Mailbox) RepeatAcks(q *call.Question, to []chain.Node) (count int) {
 	if q.Box != mail.Inbox || len(q.Acks) > 0 {
 		return 0

@@ -282,6 +282,10 @@ func (mb *Mailbox) Flush() {
 
 // attend takes the next step for a reader that has no Mail on its way.
 func (mb *Mailbox) attend(r *reader) {
+	if err := mb.Space.CheckDevice(r.listing.Recipient, r.device); err != nil && !r.salvage {
+		mb.expel(r, err) // the list has changed, and may no longer have this device
+		return
+	}
 	room := min(max((servedBytes-mb.serving)/2, leastMailBytes), max(r.taken, firstMailBytes), mailBytes)
 	if due := min(len(r.due), r.backlog); !r.listing.Done() && due < room/runBytes { // new mail must not hold up the listing
 		mb.list(r, room/runBytes-due)

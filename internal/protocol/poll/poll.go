@@ -31,6 +31,7 @@ type Polls struct {
 	// overheard is when each question was first put by another member, while the machine was full.
 	overheard map[quorum.Hash]time.Time
 	claims    claims
+	grants    grants
 }
 
 // New returns Polls that give a mailbox the acknowledgements that come with questions.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/atlas/atlastest"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
@@ -124,8 +123,9 @@ func TestAStreamsNextNumberIsGrantedToOneQuestion(t *testing.T) {
 }
 
 // A reader has had an old stream's first letter on its source's certificate. No member has recorded that letter yet.
-func TestNoFlushIsConfirmedBeforeItsLetterHasArrived(t *testing.T) {
-	confirmed := func(horizon mail.Epoch) bool {
+// The reader then asks with a Reached of 0. One that returns after its letter's key has expired gives the number.
+func TestAnAbsentOldInboxIsConfirmedOnlyAsFarAsTheReaderHasReached(t *testing.T) {
+	confirmed := func(horizon mail.Epoch, reached call.Number) bool {
 		s := newSection(t)
 		for _, n := range s.nodes {
 			n.Ledger.Closure.SetHorizon(stream.Horizon{Since: [2]mail.Epoch{horizon, horizon}})
@@ -135,12 +135,17 @@ func TestNoFlushIsConfirmedBeforeItsLetterHasArrived(t *testing.T) {
 			Nonce: mail.Dated([8]byte{}, 1),
 		}
 		q := s.question()
-		q.Box, q.Streams, q.Reached = mail.Inbox, []mail.Stream{late}, []call.Number{1}
+		q.Box, q.Streams, q.Reached = mail.Inbox, []mail.Stream{late}, []call.Number{reached}
 		q.Acks = []mail.Ack{mail.NewAck(s.nodes[0].Env.Net, s.alice, late, mail.Position{Number: 1})}
 		return s.hear(s.ask(q, s.alice), 0, 1, 2, 3, 4)[0].Acknowledged[0] > 0
 	}
-	if confirmed(1) {
+	if confirmed(1, 1) {
 		t.Fatal("it is confirmed even by a section that has forgotten no stream of that age")
 	}
-	knownbug.Expect(t, "ST10", "a quorum confirms", knownbug.If(confirmed(2), "a quorum confirms what it has not stored"))
+	if confirmed(2, 0) {
+		t.Error("a quorum confirms what it has not stored")
+	}
+	if !confirmed(2, 1) {
+		t.Error("a reader that returns late cannot flush")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -194,19 +195,22 @@ func (ps *Polls) markInboxes(q *call.Question, answer *call.Word) {
 	if len(q.Acks) > 0 {
 		_ = ps.mailbox.TakeAcks(quota.Host{}, q.Acks) // the answer shows which were not taken, and its price covers them
 	}
-	asker, device := mail.AddressOf(q.Asker), q.Device
-	if len(q.Acks) == 0 && ps.Space.CheckDevice(asker, device) != nil {
-		device = mail.Device{} // members pass on no acknowledgement under an old list, and so might never agree on one
-	}
-	answer.AllDropped = call.Number(ps.Space.AllDropped(asker, device))
+	asker := mail.AddressOf(q.Asker)
+	place := ps.Space.Place(asker, q.Device)
+	answer.Past.Own = !ps.takesDevice(q)
+	answer.AllDropped = call.Number(ps.Space.AllDropped(asker, place))
 	answer.Untouched, answer.Unread = call.Number(ps.Space.Untouched(asker)), ps.Space.HasUnread(asker)
 	for _, s := range q.Streams {
 		e := ps.Ledger.Get(mail.Inbox, s)
-		ack, number := e.Acknowledged(device)
+		number := e.Passed(place)
+		if len(e.Cursors) == stream.MaxCursors && place != (mail.DeviceKey{}) { // the device may have only a part
+			_, part := e.Acknowledged(q.Device)
+			number = max(number, part)
+		}
 		answer.Others = append(answer.Others, call.Number(ps.Space.Others(e)))
 		answer.Acknowledged = append(answer.Acknowledged, call.Number(number))
-		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s, device)))
-		if ack != nil && len(q.Acks) == 0 {
+		answer.Dropped = append(answer.Dropped, call.Number(ps.Space.Dropped(&s, place)))
+		if number > 0 && len(q.Acks) == 0 {
 			ps.Env.Hurry() // the client waits until the others have heard of it too
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/internal/protocol/table"
@@ -98,6 +99,27 @@ func (ec *evidenceChecker) topSigned(w *want, live *stream.Entry) bool {
 	}
 	root, _ := ec.rooted(w)
 	return w.to.Top == root.Top
+}
+
+// cursorsSigned is topSigned for a record's cursors, which must be its recipient's.
+func (ec *evidenceChecker) cursorsSigned(w *want, live *stream.Entry) bool {
+	if w.cursorsChecked || len(w.to.Cursors) == 0 {
+		return true
+	}
+	root, _ := ec.rooted(w)
+	w.cursorsChecked = signedOrKnown(ec.env.Net, w.to, live.Cursors, root.Cursors)
+	return w.cursorsChecked
+}
+
+// signedOrKnown reports whether each of a record's cursors is genuine, or is among some that need no check.
+func signedOrKnown(n *chain.Network, record *stream.Record, known ...stream.Cursors) bool {
+	for _, cursor := range record.Cursors {
+		isKnown := slices.ContainsFunc(known, func(some stream.Cursors) bool { return some.Has(cursor) })
+		if !isKnown && !cursor.Signed(n, record.Stream) {
+			return false
+		}
+	}
+	return true
 }
 
 func sameAck(a, b *mail.Ack) bool { return a != nil && b != nil && a.Equal(b) }

@@ -202,6 +202,7 @@ func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 		for _, record := range reported {
 			choice.Doubt, choice.Top = choice.Doubt.Join(record.Doubt), choice.Top.Join(record.Top)
 		}
+		choice.JoinCursors(reported...)
 		choices = append(choices, choice)
 	}
 	return choices

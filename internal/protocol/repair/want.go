@@ -46,6 +46,7 @@ type want struct {
 	from, to         *stream.Record
 	proved           bool
 	ranked           bool          // its top rank has been found to be its sender's
+	cursorsChecked   bool          // and its cursors to be its recipient's
 	shown            *peer.Piece   // the source's evidence, not yet judged, and the bodies that came with it
 	next             mail.Position // the latest body that may be missing
 	given            peer.Piece    // what came unasked, until it has been tried
@@ -163,6 +164,8 @@ func (im *importer) try(c *Copy, w *want) error {
 	case c.joins() && im.ledger.Records.Covers(live.Record(), w.to):
 		return nil
 	case !c.trusted() && !im.evidence.topSigned(w, live):
+		return errUnproved
+	case !c.trusted() && !im.evidence.cursorsSigned(w, live):
 		return errUnproved
 	case c.Purpose == Cover && im.arbiter.votersScales(w.slot).Keeps(w.from, w.to):
 		return nil
@@ -288,6 +291,9 @@ func (im *importer) survives(live *stream.Entry, root *stream.Record) bool {
 		return false
 	}
 	if live.Ack != nil && !sameAck(live.Ack, root.Ack) && live.Ack.Check(im.env.Net) != nil {
+		return false
+	}
+	if !signedOrKnown(im.env.Net, live.Record(), root.Cursors) {
 		return false
 	}
 	if own := live.Record(); im.provisional(own) && destroys(im.ledger, own, root) {

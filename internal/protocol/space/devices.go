@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // maxDeviceRules bounds the rules that count towards one list of devices. Only its owner can write more.
@@ -18,6 +19,12 @@ type devices struct {
 	lists map[address.Address]*deviceList
 	// ahead counts the messages that a device has acknowledged and that wait for another, by deviceOf.
 	ahead map[name]int64
+	// released counts the inboxes whose last release names a version of the list: by recipient, and by listOf.
+	released map[name]int
+}
+
+func newDevices() devices {
+	return devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}, released: map[name]int{}}
 }
 
 type deviceList struct {
@@ -25,10 +32,16 @@ type deviceList struct {
 	mail.DeviceList
 }
 
-// deviceOf is a device with the mail of one sender, or with the zero sender that of all.
-type deviceOf struct {
-	pair
-	device mail.Device
+// deviceOf is a device with the mail of one pair, or with all the mail of one recipient.
+type deviceOf[T pair | address.Address] struct {
+	mail  T
+	place mail.DeviceKey
+}
+
+// listOf is one version of a recipient's list.
+type listOf struct {
+	recipient address.Address
+	version   quorum.Hash
 }
 
 // noteDeviceRule follows a change to the inbox of a rule, whose message is nil once it is dropped.
@@ -69,23 +82,86 @@ func (a *Accounts) DeviceRules(recipient address.Address) []stream.Slot {
 	return slices.SortedFunc(maps.Keys(list.rules), func(a, b stream.Slot) int { return bytes.Compare(a[:], b[:]) })
 }
 
-// countAhead adds an inbox's parts to the counts, or with a sign of -1 takes them off.
-func (a *Accounts) countAhead(e *stream.Entry, sign int64) {
-	for i := range e.Parts {
-		part := &e.Parts[i]
-		ahead := sign * int64(part.Position.Number-e.Released.Number)
-		add(a.devices.ahead, nameOf(a, deviceOf{pairOf(&e.Stream), part.Device}), ahead)
-		add(a.devices.ahead, nameOf(a, deviceOf{pair{recipient: e.Stream.Recipient}, part.Device}), ahead)
+// HasList reports whether a recipient's list of devices has had its first reader.
+func (a *Accounts) HasList(recipient address.Address) bool {
+	list := a.devices.lists[recipient]
+	return list != nil && !list.Open()
+}
+
+// ReadByAnother reports whether a recipient's mail has been released under other lists, and none under a device's.
+func (a *Accounts) ReadByAnother(recipient address.Address, device mail.Device) bool {
+	released := a.devices.released
+	return released[nameOf(a, recipient)] > 0 && released[nameOf(a, listOf{recipient, device.List})] == 0
+}
+
+func releasedUnder(e *stream.Entry) quorum.Hash {
+	if e.Ack == nil {
+		return quorum.Hash{}
+	}
+	return e.Ack.Device.List
+}
+
+func (a *Accounts) countReleasers(before, after *stream.Entry) {
+	count := func(version quorum.Hash, more int) {
+		if version != (quorum.Hash{}) {
+			add(a.devices.released, nameOf(a, after.Stream.Recipient), more)
+			add(a.devices.released, nameOf(a, listOf{after.Stream.Recipient, version}), more)
+		}
+	}
+	if was, is := releasedUnder(before), releasedUnder(after); was != is {
+		count(was, -1)
+		count(is, 1)
 	}
 }
 
-// Dropped returns how many messages from a stream's sender a device is served no more: those that have ever left
-// the mailbox, and those that the device has acknowledged. It leaves out forgotten inboxes.
-func (a *Accounts) Dropped(s *mail.Stream, device mail.Device) int64 {
-	return a.pairs[nameOf(a, pairOf(s))].dropped + a.devices.ahead[nameOf(a, deviceOf{pairOf(s), device})]
+// places returns those of the list by which a device goes, or nil if this node does not hold that list.
+func (a *Accounts) places(recipient address.Address, device mail.Device) (places []mail.DeviceKey) {
+	if device.List == (quorum.Hash{}) {
+		for number := range device.Of {
+			places = append(places, mail.PlaceKey(number+1))
+		}
+		return places
+	}
+	if !a.HasList(recipient) || a.CheckDevice(recipient, device) != nil {
+		return nil
+	}
+	return a.devices.lists[recipient].Places()
+}
+
+// Place returns what names a device in the inboxes' cursors. It is zero, which no device has, if that is unknown here.
+func (a *Accounts) Place(recipient address.Address, device mail.Device) mail.DeviceKey {
+	if places := a.places(recipient, device); len(places) > 0 {
+		return places[device.Number-1]
+	}
+	return mail.DeviceKey{}
+}
+
+// MoveCursors brings an inbox's cursors up to its parts, as far as this node holds their lists.
+func (a *Accounts) MoveCursors(s mail.Stream) {
+	for _, part := range a.ledger.Get(mail.Inbox, s).Parts {
+		if places := a.places(s.Recipient, part.Device); len(places) > 0 {
+			a.ledger.MoveCursor(&part, places)
+		}
+	}
+}
+
+// countAhead adds an inbox's cursors to the counts, or with a sign of -1 takes them off.
+func (a *Accounts) countAhead(e *stream.Entry, sign int64) {
+	for i := range e.Cursors {
+		place := e.Cursors[i].Place()
+		ahead := sign * int64(e.Passed(place)-e.Released.Number)
+		add(a.devices.ahead, nameOf(a, deviceOf[pair]{pairOf(&e.Stream), place}), ahead)
+		add(a.devices.ahead, nameOf(a, deviceOf[address.Address]{e.Stream.Recipient, place}), ahead)
+	}
+}
+
+// Dropped returns how many messages from a stream's sender the device at a place is given no more: those that have
+// ever left the mailbox, and those that the device has acknowledged. It leaves out forgotten inboxes.
+func (a *Accounts) Dropped(s *mail.Stream, place mail.DeviceKey) int64 {
+	return a.pairs[nameOf(a, pairOf(s))].dropped + a.devices.ahead[nameOf(a, deviceOf[pair]{pairOf(s), place})]
 }
 
 // AllDropped is Dropped for all of a recipient's senders. It has the forgotten inboxes too, through their tally.
-func (a *Accounts) AllDropped(recipient address.Address, device mail.Device) int64 {
-	return a.dropped[nameOf(a, recipient)] + a.devices.ahead[nameOf(a, deviceOf{pair{recipient: recipient}, device})]
+func (a *Accounts) AllDropped(recipient address.Address, place mail.DeviceKey) int64 {
+	return a.dropped[nameOf(a, recipient)] + a.devices.ahead[nameOf(a, deviceOf[address.Address]{recipient, place})]
 }

@@ -32,7 +32,7 @@ type mailbox struct {
 
 func mailboxOf(e *stream.Entry) mailbox {
 	counts := mailbox{unread: min(e.Held(), 1)}
-	if e.Released.Number > 0 || len(e.Parts) > 0 {
+	if e.Released.Number > 0 || len(e.Parts)+len(e.Cursors) > 0 {
 		counts.touched, counts.untouched = 1, e.Stream.Serial()+1
 	}
 	return counts

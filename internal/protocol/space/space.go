@@ -103,19 +103,26 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 	a := &Accounts{
 		limits: limits, ledger: ledger, seed: maphash.MakeSeed(),
 		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
-		devices:   devices{lists: map[address.Address]*deviceList{}, ahead: map[name]int64{}},
+		devices:   newDevices(),
 		mailboxes: map[name]mailbox{},
 		finished:  finished{{}, {}}, Shortages: Shortages{},
 	}
-	var ruling []*stream.Entry
+	var ruling, shared []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
 		if a.charge(&stream.Entry{}, e); isRule(e) {
 			ruling = append(ruling, e)
+		}
+		if len(e.Parts) > len(e.Cursors) {
+			shared = append(shared, e)
 		}
 		return true
 	})
 	for _, e := range ruling {
 		a.noteRule(e)
+	}
+	for _, e := range shared { // up to disk format 6 there were only parts
+		a.MoveCursors(e.Stream)
+		a.charge(e, ledger.Get(mail.Inbox, e.Stream))
 	}
 	return a
 }
@@ -148,10 +155,14 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 	}
 	a.noteMailbox(before, after)
 	if !after.Stream.IsRule() {
-		now.dropped += int64(after.Released.Number - before.Released.Number)
-		add(a.dropped, nameOf(a, after.Stream.Recipient), now.dropped-old.dropped)
+		released := int64(after.Released.Number - before.Released.Number)
+		if !after.IsTally() { // which has the zero key for a sender, as mail may
+			now.dropped += released
+		}
+		add(a.dropped, nameOf(a, after.Stream.Recipient), released)
 		a.countAhead(before, -1)
 		a.countAhead(after, 1)
+		a.countReleasers(before, after)
 	}
 	if a.pairs[owner] = now; now.total == 0 {
 		delete(a.pairs, owner)

@@ -248,7 +248,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
 	e.Unverified, e.Verified, e.Doubt, e.Top = r.Unverified, r.Verified, r.Doubt, r.Top
-	e.Ends = r.Ends
+	e.Ends, e.Cursors = r.Ends, r.Cursors
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}

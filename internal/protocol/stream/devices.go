@@ -9,7 +9,7 @@ import (
 
 // The acknowledgement of one device among several drops nothing. It waits beside its inbox, as a part, until each
 // other device of the same list has given one. A part is not in the section's state: a member that lacks it
-// serves that device the mail again, which prompts another.
+// serves that device the mail again, which prompts another. The device's Cursor keeps that mail from its application.
 
 // maxParts has room for the devices of several versions of a list. Beyond it the oldest part goes.
 const maxParts = mail.MaxDevices * (mail.MaxDevices + 1) / 2
@@ -61,5 +61,8 @@ func (l *Ledger) Network() *chain.Network { return l.net }
 func (e *Entry) prune() {
 	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part mail.Ack) bool {
 		return !e.holdsNumber(part.Position.Number)
+	})
+	e.Cursors = slices.DeleteFunc(slices.Clone(e.Cursors), func(cur Cursor) bool {
+		return cur.Position.Number <= e.Released.Number
 	})
 }

@@ -132,8 +132,9 @@ func (e *Evidence) Code(c *wire.Coder) {
 type Entry struct {
 	Summary
 	Evidence
-	Bytes int64      // of the bodies held
-	Parts []mail.Ack // of single devices, for mail that is held
+	Bytes   int64      // of the bodies held
+	Parts   []mail.Ack // of single devices, for mail that is held
+	Cursors Cursors
 
 	commit  uint64 // the last before it was written, so it has changed if there has been none since
 	pinned  uint64 // some tree may name its bodies up to this number
@@ -150,6 +151,7 @@ func (e *Entry) Code(c *wire.Coder) {
 	c.Uint(&e.commit)
 	c.Uint(&e.pinned)
 	c.Uint(&e.trimmed)
+	e.Cursors.codeLast(c)
 }
 
 // Overhead is about how much of the disk a box takes apart from the bodies that it holds: its
@@ -159,7 +161,7 @@ func (e *Entry) Overhead() int64 {
 	if e.Empty() {
 		return 0
 	}
-	size := marks + (len(e.Rivals)+len(e.Parts))*Size(&mail.Message{})
+	size := marks + (len(e.Rivals)+len(e.Parts)+len(e.Cursors))*Size(&mail.Message{})
 	if e.Attestation != nil {
 		size += len(e.Attestation.Certificate.Signatures) * len(quorum.Signature{})
 	}

@@ -89,6 +89,7 @@ func (rs *Records) Join(records ...*Record) *Record {
 			joined.Released, joined.Ack = r.Released, r.Ack
 		}
 	}
+	joined.JoinCursors(records...)
 	joined.Ends = 0
 	for _, r := range records {
 		if r.Ends > 0 && r.Head == joined.Head && !joined.EndsBy(r.Ends) {
@@ -125,7 +126,7 @@ func (rs *Records) Covers(r, old *Record) bool {
 		return false
 	case r.Box == mail.Inbox:
 		released := r.Released.Number >= old.Released.Number || rs.Misses(r, old.Released)
-		return order(r.Head, old.Head) >= 0 && released
+		return order(r.Head, old.Head) >= 0 && released && r.coversCursors(old)
 	case r.Released.Number < old.Released.Number, !r.Doubt.Covers(old.Doubt), !r.Top.Covers(old.Top):
 		return false
 	case old.Certified.Number > r.Certain().Number && !rs.Misses(old, r.Released):

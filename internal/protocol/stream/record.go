@@ -28,10 +28,12 @@ type Record struct {
 	Summary
 	// Ack is there if an inbox has released anything. Readers need it to see that no mail is being withheld.
 	Ack *mail.Ack
+	// Cursors are those of the devices that have acknowledged more of an inbox than it has released.
+	Cursors Cursors
 }
 
 // Record returns what the tree holds about e.
-func (e *Entry) Record() *Record { return &Record{e.Summary, e.Ack} }
+func (e *Entry) Record() *Record { return &Record{e.Summary, e.Ack, e.Cursors} }
 
 // Code implements the canonical encoding. It refuses a record that no ledger could hold.
 func (r *Record) Code(c *wire.Coder) {
@@ -56,6 +58,9 @@ func (r *Record) Code(c *wire.Coder) {
 		r.Ack.CodeSigned(c)
 	}
 	r.codeUnverified(c)
+	if r.Box == mail.Inbox {
+		r.Cursors.codeLast(c)
+	}
 	c.Require(r.Head.Number > 0 || !r.Empty() && r.Head == mail.Position{}, "the box is empty")
 }
 

@@ -17,7 +17,10 @@ func TallyOf(recipient address.Address) mail.Stream {
 // NewTally returns the record of a tally of so many messages.
 func NewTally(recipient address.Address, messages uint64) *Record {
 	name, at := TallyOf(recipient), mail.Position{Number: messages}
-	return &Record{Summary{Box: mail.Inbox, Stream: name, Head: at, Released: at}, &mail.Ack{Stream: name, Position: at}}
+	return &Record{
+		Summary: Summary{Box: mail.Inbox, Stream: name, Head: at, Released: at},
+		Ack:     &mail.Ack{Stream: name, Position: at},
+	}
 }
 
 // IsTally reports whether a box has the name of a tally.

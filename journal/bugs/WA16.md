@@ -1,0 +1,16 @@
+# WA16. One missed file counts as many messages
+
+State: open.
+
+**Found by.** An independent check of a recorded run, on real processes.
+
+**How it showed.** A file of 1 MB was discarded from another machine. `recv --drain` said that 32 messages had gone.
+
+**Cause.** The count is a difference of numbers in streams. Only the recipient can see which messages are the parts of one file, and it never has the missed ones.
+
+**Fix.** None has been built. The command and the libraries now name the unit, so the figure no longer misleads, but it is still not the number of letters.
+Sizes do not tell parts from letters. A cure needs each message to say in the clear whether it ends a letter, and to carry a signed count of the letters before it, since members cannot check a count once the bodies are gone. That changes what senders sign, and shows nodes where files end.
+
+**Test.** `TestAMissedFileCountsOnce`, in `client`, is expected to fail.
+
+**Cost.** None so far.
