@@ -131,7 +131,10 @@ type tenure struct {
 	revision uint64 // the last that names enough of them
 }
 
-func (s *Stamp) check(n *Network, digest quorum.Hash) (t tenure, err error) {
+// Ends returns when s's signers stop counting, or the zero time if they never did. It checks no signature.
+func (s *Stamp) Ends(n *Network) time.Time { return s.tenure(n).until }
+
+func (s *Stamp) tenure(n *Network) (t tenure) {
 	signers := s.Signers()
 	for i := range n.revisions {
 		if !n.revisions[i].Enough(signers) {
@@ -142,7 +145,11 @@ func (s *Stamp) check(n *Network, digest quorum.Hash) (t tenure, err error) {
 			t.until = end
 		}
 	}
-	root := s.Path.Root(n, digest)
+	return t
+}
+
+func (s *Stamp) check(n *Network, digest quorum.Hash) (tenure, error) {
+	t, root := s.tenure(n), s.Path.Root(n, digest)
 	if t.revision == 0 || slices.ContainsFunc(s.Cosignatures, func(w Cosignature) bool { return !w.Saw(n, root) }) {
 		return t, fmt.Errorf("%w: the stamp is for something else, or too few anchors have signed it", ErrInvalid)
 	}

@@ -218,7 +218,9 @@ func TestAMemberCannotSpoilADossierWithRetiredAnchors(t *testing.T) {
 	inWorld(t, func(w *world) {
 		members, c := w.members(alice()), w.open(client.Config{Secret: alice()})
 		delivery, retired := w.delivered(w.send(c, "hello"), time.Minute), w.chain.Checkpoint(w.chain.At("11").Ref)
-		w.grow(func(b *chaintest.Builder) { b.Revise(func(t *chain.Terms) { t.Retires = chain.Millis(b.Now) }) })
+		w.grow(func(b *chaintest.Builder) {
+			b.Revise(b.NewAnchors, func(t *chain.Terms) { t.Retires = chain.Millis(b.Now) })
+		})
 		revised := w.chain.Network
 		for _, n := range members {
 			w.do(func() {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +30,8 @@ const (
 	groupTime, groupsAtOnce = 30 * time.Second, 16
 	// maxDenials is how many members must lack the seal of a stamp that needs one, since any of them may withhold it.
 	maxDenials = 4
+	// stampRounds allows for anchors that are retired between giving a checkpoint and its stamp.
+	stampRounds = 2
 )
 
 var errNoSeal = fmt.Errorf("%w: it has no seal for the stamp", mail.ErrUnavailable)
@@ -65,15 +66,33 @@ func (d *Dossier) expiredAt(n *chain.Network, at time.Time) bool {
 }
 
 // date adds what d's stamp shows to a finding. A stamp that came too late shows nothing.
-func (d *Dossier) date(revised *chain.Network, f *Finding) error {
+// If d carries a rival revision, a seal that no held revision lists is taken for the rival's, and adds nothing.
+func (d *Dossier) date(revised *chain.Network, rival bool, f *Finding) error {
 	if d.Stamp == nil {
 		return nil
 	}
 	dating, err := d.Stamp.Check(revised, d.digest(revised))
+	if err != nil && rival {
+		dating, err = d.unsealed().Check(revised, d.digest(revised))
+	}
 	if err == nil && dating.By.Before(f.Expiry) && !dating.Until.Before(f.Expiry) {
 		f.Recorded, f.Expiry, f.Sealed = dating.By, dating.Until, dating.Sealed()
 	}
 	return err
+}
+
+func (d *Dossier) unsealed() *chain.Timestamp {
+	return &chain.Timestamp{Stamp: d.Stamp.Stamp, Restamp: d.Stamp.Restamp}
+}
+
+// needsStamp reports whether d has no stamp, or one that was made too late: after the anchors that signed the
+// stamp, or those that signed the checkpoint, were retired. Nobody may have known of that revision yet.
+func (d *Dossier) needsStamp(n *chain.Network) bool {
+	if d.Stamp == nil {
+		return true
+	}
+	ends := []time.Time{d.anchorsEnd(n), d.Stamp.Stamp.Ends(n)}
+	return slices.ContainsFunc(ends, func(end time.Time) bool { return !end.IsZero() && !end.After(d.Stamp.Stamp.Time()) })
 }
 
 // Complete fetches the proof for a dossier that holds just a receipt or a fork, and has a receipt stamped.
@@ -101,27 +120,51 @@ func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
 	if slices.ContainsFunc(dossiers, func(d *Dossier) bool { return d.Receipt == nil }) {
 		return errors.New("only a receipt is stamped: the evidence of a fork does not expire")
 	}
+	if len(dossiers) == 0 {
+		return nil
+	}
+	n := c.revised(slices.MaxFunc(dossiers, func(a, b *Dossier) int { return len(a.Revisions) - len(b.Revisions) }).Revisions)
+	stamped := slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return d.needsStamp(n) })
+	_, err := c.eachGroup(ctx, stamped, c.fetchSeal)
+	for range stampRounds {
+		n = c.revised(nil)
+		dossiers = slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return !d.needsStamp(n) })
+		ready, failure := c.eachGroup(ctx, dossiers, c.readyToStamp)
+		dossiers, err = ready, errors.Join(err, failure)
+		for batch := range slices.Chunk(dossiers, stampBatch) {
+			if failure := c.stampBatch(ctx, batch); failure != nil {
+				return errors.Join(err, failure)
+			}
+		}
+	}
+	if err == nil && slices.ContainsFunc(dossiers, func(d *Dossier) bool { return d.Stamp == nil }) {
+		return ErrTooLate
+	}
+	return err
+}
+
+// eachGroup serves the groups side by side, and returns the dossiers of those that have succeeded.
+func (c *Client) eachGroup(
+	ctx context.Context, dossiers []*Dossier, serve func(context.Context, []*Dossier) error,
+) ([]*Dossier, error) {
 	groups := c.groupsOf(dossiers)
-	errs, ready := make([]error, len(groups)), make([][]*Dossier, len(groups))
+	errs := make([]error, len(groups))
 	var work errgroup.Group
 	work.SetLimit(groupsAtOnce)
 	for i, group := range groups {
 		work.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, groupTime)
 			defer cancel()
-			if group[0].Stamp != nil {
-				errs[i] = c.fetchSeal(ctx, group)
-			} else if errs[i] = c.readyToStamp(ctx, group); errs[i] == nil {
-				ready[i] = group
+			errs[i] = serve(ctx, group)
+			if errs[i] != nil {
+				groups[i] = nil
 			}
 			return nil
 		})
 	}
 	_ = work.Wait() // errs has them
-	for batch := range slices.Chunk(slices.Concat(ready...), stampBatch) {
-		errs = append(errs, c.stampBatch(ctx, batch))
-	}
-	return errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
+	errs = slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))
+	return slices.Concat(groups...), errors.Join(errs...)
 }
 
 // groupsOf puts together the dossiers that need the same answer: the proof of one key, or the seal of one stamp.
@@ -147,12 +190,13 @@ func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 	if p.expiredAt(c.network, time.Now()) {
 		return ErrTooLate
 	}
-	if len(p.Pages) == 0 {
+	p.Stamp = nil
+	if !time.Now().Before(p.anchorsEnd(c.revised(nil))) {
 		if err := c.prove(ctx, &p); err != nil {
 			return err
 		}
 	}
-	finding, err := verifyAsking(ctx, c, &p, c.revised(nil))
+	finding, err := verifyAsking(ctx, c, &p, c.revised(p.Revisions))
 	if err != nil {
 		return err
 	}
@@ -161,7 +205,7 @@ func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 	}
 	for _, d := range group {
 		d.Network, d.Key, d.Revisions, d.Pages, d.Made = p.Network, p.Key, p.Revisions, p.Pages, p.Made
-		d.Founders = p.Founders
+		d.Founders, d.Stamp = p.Founders, nil
 	}
 	return nil
 }
@@ -187,14 +231,14 @@ func (c *Client) retryStamping(ctx context.Context, try func(context.Context, re
 	})
 }
 
+// stampBatch leaves out each dossier for which the stamp has come too late.
 func (c *Client) stampBatch(ctx context.Context, batch []*Dossier) error {
 	digests := make([]quorum.Hash, len(batch))
 	for i, d := range batch {
 		digests[i] = d.digest(c.network)
 	}
 	root, paths := chain.NewTree(c.network, digests)
-	var late error
-	err := c.retryStamping(ctx, func(ctx context.Context, member remote.Node) error {
+	return c.retryStamping(ctx, func(ctx context.Context, member remote.Node) error {
 		answer, err := member.Stamp(ctx, call.Stamp{Digest: root, Revision: c.revised(nil).LatestID()})
 		if err != nil {
 			return err
@@ -207,25 +251,25 @@ func (c *Client) stampBatch(ctx context.Context, batch []*Dossier) error {
 			return err
 		}
 		for i, d := range batch {
-			if d.expiredAt(n, stamp.Time()) {
-				late = ErrTooLate
-				continue
-			}
 			own := chain.Stamp{Path: slices.Concat(paths[i], stamp.Path), Cosignatures: stamp.Cosignatures}
 			d.Stamp, d.Revisions = &chain.Timestamp{Stamp: own}, n.Revisions()
+			if d.expiredAt(n, stamp.Time()) || d.needsStamp(n) {
+				d.Stamp = nil
+			}
 		}
 		return nil
 	})
-	return cmp.Or(err, late)
 }
 
 // fetchSeal gives a group a timestamp that lasts longer, if there is one.
 func (c *Client) fetchSeal(ctx context.Context, group []*Dossier) error {
 	first := group[0]
 	digest, denials := first.digest(c.network), 0
-	byRevisions := func(a, b *Dossier) int { return len(a.Revisions) - len(b.Revisions) }
-	n := c.revised(slices.MaxFunc(group, byRevisions).Revisions)
-	if dating, err := extend(n, group, first.Stamp); err != nil || dating.Sealed() {
+	n := c.revised(nil)
+	if dating, err := extend(n, group, first.Stamp); err == nil && dating.Sealed() {
+		return nil
+	}
+	if _, err := first.unsealed().Check(n, digest); err != nil {
 		return err
 	}
 	return c.retryStamping(ctx, func(ctx context.Context, member remote.Node) error {
@@ -256,7 +300,11 @@ func extend(n *chain.Network, group []*Dossier, offered *chain.Timestamp) (chain
 		return dating, err
 	}
 	for _, d := range group {
-		if had, _ := d.Stamp.Check(n, d.digest(n)); dating.Until.After(had.Until) {
+		had, err := d.Stamp.Check(n, d.digest(n))
+		if err != nil && !dating.Sealed() {
+			continue // A rival revision has sealed d, which is worth more to that one's holders.
+		}
+		if dating.Until.After(had.Until) {
 			d.Stamp = with(d)
 		}
 		d.Revisions = n.Revisions()

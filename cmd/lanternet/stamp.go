@@ -25,7 +25,8 @@ sealed file is proof for good. Without the seal it is proof until the anchors th
 stamped it are replaced, and anyone can fetch the seal then, or years later.
 
 The exit code is 0 if every file now lasts at least as long as the present anchors.
-It is 9 if one never will, and 6 if the network did not answer.`
+It is 9 if one never will, and 6 if the network did not answer. A file that cannot be
+read (2) or is invalid (5) is left as it is, and the others are stamped all the same.`
 
 type stampResult struct {
 	File string `json:"file"`
@@ -90,14 +91,14 @@ func readReceipt(network *chain.Network, path string) (*client.Dossier, error) {
 	if err == nil {
 		_, err = dossier.Verify(network)
 	}
-	if errors.Is(err, client.ErrUnprovenFounders) {
-		return dossier, nil // their proofs come with the stamp
+	if errors.Is(err, client.ErrUnprovenFounders) || errors.Is(err, client.ErrRetired) {
+		err = nil // what it lacks comes with the stamp
 	}
 	if err == nil && dossier.Receipt == nil {
 		err = errors.New("it is the evidence of a fork, which does not expire")
 	}
 	if err != nil {
-		return nil, fail(exitInvalid, fmt.Errorf("%s: %w", path, err), "no file was changed")
+		return nil, fail(exitInvalid, fmt.Errorf("%s: %w", path, err), "that file was not changed")
 	}
 	return dossier, nil
 }
@@ -119,12 +120,19 @@ func (h *home) stamp(ctx context.Context, paths []string) error {
 	if err != nil {
 		return err
 	}
-	dossiers, before := make([]*client.Dossier, len(paths)), make([][]byte, len(paths))
-	for i, path := range paths {
-		if dossiers[i], err = readReceipt(network, path); err != nil {
-			return err
+	var dossiers []*client.Dossier
+	var files []receiptFile
+	var failed error
+	for _, path := range paths {
+		d, err := readReceipt(network, path)
+		if err != nil {
+			failed = errors.Join(failed, err)
+			continue
 		}
-		before[i] = dossiers[i].File()
+		dossiers, files = append(dossiers, d), append(files, receiptFile{path, d, d.File()})
+	}
+	if len(files) == 0 {
+		return failed
 	}
 	c, err := client.Open(client.Config{Network: network, Nodes: h.nodes, Via: h.via})
 	if err != nil {
@@ -139,28 +147,45 @@ func (h *home) stamp(ctx context.Context, paths []string) error {
 	done()
 	c.Verifier(func(v *chain.Verifier) { network = v.Network() })
 	short := 0
-	for i, d := range dossiers {
-		finding, err := d.Verify(network)
+	for _, file := range files {
+		finding, err := file.save(network)
 		if errors.Is(err, client.ErrUnprovenFounders) {
-			h.progress("%s: %v", paths[i], err)
+			h.progress("%s: %v", file.path, err)
 			short++
 			continue
 		}
-		if file := d.File(); err == nil && !bytes.Equal(file, before[i]) {
-			err = node.ReplaceFile(paths[i], file)
-		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", paths[i], err)
+			failed = errors.Join(failed, fmt.Errorf("%s: %w", file.path, err))
+			continue
 		}
 		if finding.Recorded.IsZero() || finding.Expiry.Before(network.Latest().Expires) {
 			short++
 		}
-		result := stampResult{paths[i], dating{finding.Recorded, finding.Sealed}, finding.Expiry}
+		result := stampResult{file.path, dating{finding.Recorded, finding.Sealed}, finding.Expiry}
 		if err := h.print(result, result.write); err != nil {
 			return err
 		}
 	}
-	return stampVerdict(short, trouble)
+	return errors.Join(failed, stampVerdict(short, trouble))
+}
+
+// receiptFile is a dossier that is being stamped, and what it was before.
+type receiptFile struct {
+	path    string
+	dossier *client.Dossier
+	before  []byte
+}
+
+// save rewrites the file if the dossier has changed and is valid.
+func (f receiptFile) save(network *chain.Network) (client.Finding, error) {
+	finding, err := f.dossier.Verify(network)
+	if err != nil {
+		return finding, fail(exitInvalid, err, "that file was not changed")
+	}
+	if after := f.dossier.File(); !bytes.Equal(after, f.before) {
+		return finding, node.ReplaceFile(f.path, after)
+	}
+	return finding, nil
 }
 
 func stampVerdict(short int, trouble error) error {

@@ -119,3 +119,11 @@ func sentLinesAreNotCalledRefused(l *live) {
 	l.lanternet(4, tooLong, "send", "bob", "--lines")
 	l.lanternet(1, "one\n"+tooLong, "send", "bob", "--lines")
 }
+
+func stampGoesOnPastABadFile(l *live) {
+	l.lanternet(0, "", "send", "bob", "hello", "--receipt", "r.json")
+	l.asVersion2("r.json", "bare.json")
+	l.writeFile("bad.json", "{}")
+	l.lanternet(5, "", "stamp", "bad.json", "bare.json")
+	l.contains(l.word("verify", "bare.json"), "recorded by")
+}

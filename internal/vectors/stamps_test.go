@@ -77,10 +77,22 @@ func TestStampedReceiptFiles(t *testing.T) {
 	borrowed.Stamp = genuine.Stamp
 	b.Advance(n.Params.Lifetime)
 	tooLate := stamp(b, forged)
+	// One renewal is drafted before a receipt and published after it. Another is its rival, which the auditor refuses.
+	slow, rival := b.Branch(), b.Branch()
 	b.Revise(sealing(id(genuine)))
+	slow.Advance(day)
+	whileSigning := stamp(slow, receiptOf(slow, slow.Renew(key), 5))
+	rival.Revise(sealing(id(afterDraft)))
+	underRival, sealedByRival := stamp(rival, receiptOf(rival, rival.Renew(key), 6)), withSeal(afterDraft)
+	thief := forger.Branch() // who has the first offline keys
+	thief.Revise(thief.NewAnchors)
+	underThief := stamp(b, receiptOf(thief, thief.Change(key), 7))
+	underThief.Revisions = thief.Network.Revisions()
 	b.Revise(sealing(id(madeUp)))
 	b.Revise(b.NewAnchors, sealing(id(tooLate)), func(t *chain.Terms) { t.Retires = b.Now.Add(7 * day) })
 	restamped := restamp(b, afterDraft)
+	whileSigning, underRival = restamp(b, whileSigning), restamp(b, underRival)
+	underRival.Revisions, sealedByRival.Revisions = rival.Network.Revisions(), rival.Network.Revisions()
 	b.Advance(360 * day)
 	backdated := stamp(forger, forged)
 	laundered := restamp(b, backdated)
@@ -95,6 +107,10 @@ func TestStampedReceiptFiles(t *testing.T) {
 		{"genuine, and restamped in time", fileOf(restamped), "stamped", recorded},
 		{"the same, sealed", fileOf(withSeal(restamped)), "sealed", recorded},
 		{"genuine, but without its seal", fileOf(genuine), "expired", 0},
+		{"genuine, and made while a renewal was signed", fileOf(whileSigning), "stamped", slow.Now.UnixMilli()},
+		{"genuine, and made under a rival renewal", fileOf(underRival), "stamped", rival.Now.UnixMilli()},
+		{"genuine, but sealed only by a rival renewal", fileOf(sealedByRival), "expired", 0},
+		{"confirmed by anchors that only a rival names", fileOf(underThief), "invalid", 0},
 		{"forged, without a stamp", fileOf(forged), "expired", 0},
 		{"forged as its key expired, and stamped and sealed then", fileOf(withSeal(tooLate)), "expired", 0},
 		{"forged, and stamped by the present anchors", fileOf(stamp(b, forged)), "expired", 0},

@@ -10,6 +10,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lost mail and wrong answers
 
+- [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and a clone of the running sender signs another for its number, the other gets a receipt and that reader cannot take it. Its other senders' mail can then wait until that sender's is discarded. (`TestNoRivalOfACertifiedMessageGetsAReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
 - [GS3](GS3.md): If a gateway's disk is lost with messages that are claimed in its key log and in no backup, their keys get 410 for good. Those that had not left never arrive, even if they are posted again. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)

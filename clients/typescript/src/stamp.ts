@@ -42,10 +42,18 @@ const cosigned = (network: Network, purpose: string, root: Hex, { time, key, sig
 export const isFormer = (network: Network, leaf: Hex, { path, cosignatures }: Stamp): boolean =>
   cosignatures.every((each) => cosigned(network, formerCosigning, rootOf(network, leaf, path), each));
 
+const backersOf = (network: Network, { cosignatures }: Stamp) => network.revisions.filter((each) => backs(each, cosignatures));
+
+export const timeOf = ({ cosignatures }: Stamp): number => Math.max(...cosignatures.map(({ time }) => time));
+
+/** Returns when a stamp's signers stop counting, or 0 if they never did. It checks no signature. */
+export const stampEnd = (network: Network, stamp: Stamp): number =>
+  Math.max(0, ...backersOf(network, stamp).map((revision) => endOf(network, revision)));
+
 /** Returns a stamp's ID, its time, its end and the last revision that backs it, or throws an InvalidError. */
 function checkStamp(network: Network, leaf: Hex, stamp: Stamp) {
   const root = rootOf(network, leaf, stamp.path);
-  const backers = network.revisions.filter((revision) => backs(revision, stamp.cosignatures));
+  const backers = backersOf(network, stamp);
   must(backers.length > 0, "too few anchors have signed the stamp");
   for (const each of stamp.cosignatures) {
     const saw = [cosigning, formerCosigning].some((purpose) => cosigned(network, purpose, root, each));
@@ -53,8 +61,8 @@ function checkStamp(network: Network, leaf: Hex, stamp: Stamp) {
   }
   return {
     id: idOf(network, leaf, stamp),
-    time: Math.max(...stamp.cosignatures.map(({ time }) => time)),
-    end: Math.max(...backers.map((revision) => endOf(network, revision))),
+    time: timeOf(stamp),
+    end: stampEnd(network, stamp),
     backer: backers.at(-1)!.number,
   };
 }

@@ -2,12 +2,12 @@
 
 import { base64 } from "@scure/base";
 import * as api from "./api.js";
-import { checkDated, fileOf, parse, stampedDigest } from "./dossier.js";
+import { anchorsEnd, checkDated, fileOf, makeReceiptFile, parse, stampedDigest } from "./dossier.js";
 import { possesses, Possessions } from "./founders.js";
 import { latest } from "./revision.js";
-import { checkLogged, checkTimestamp, type Timestamp } from "./stamp.js";
+import { checkLogged, checkTimestamp, stampEnd, timeOf, type Timestamp } from "./stamp.js";
 import type { Verifier } from "./verifier.js";
-import { encode, must } from "./wire.js";
+import { encode, lastTime, must } from "./wire.js";
 
 /** How long a member has to bring a stamp. It covers a busy network with one anchor silent. */
 export const stampTime = 10_000;
@@ -17,25 +17,47 @@ const maxDenials = 4;
 
 /** Checks a file, and returns a function that asks one member for what it lacks and resolves with the new file. */
 export function stamper(verifier: Verifier, file: string): (source: string, signal: AbortSignal) => Promise<string> {
-  const { dossier, timestamp, possessions } = parse(verifier.network, file);
-  must(dossier.receipt && !dossier.fork, "the file is not a receipt");
-  const { expiry, unproven } = checkDated(verifier.network, dossier.receipt, dossier, timestamp, possessions);
-  must(timestamp || new Date() < expiry, "the receipt has expired, so it is too late to stamp it");
-  verifier.revise(dossier.revisions);
-  const digest = stampedDigest(verifier.network, dossier);
-  let [best, denials] = [timestamp, 0];
+  let { dossier, timestamp: best, possessions } = parse(verifier.network, file);
+  const { receipt, opening, key } = dossier;
+  must(receipt && !dossier.fork, "the file is not a receipt");
+  const rival = verifier.revise(dossier.revisions) === "fork";
+  const digest = () => stampedDigest(verifier.network, dossier);
+  const until = (each: Timestamp) => checkTimestamp(verifier.network, digest(), each).until;
+  let denials = 0;
+  let unproven: ReturnType<typeof checkDated>["unproven"] = [];
+
+  /** A stamp is void if its anchors, or the checkpoint's, had been retired. Nobody may have known of that revision yet. */
+  function counts({ stamp }: Timestamp): boolean {
+    const ends = [anchorsEnd(verifier.network, dossier), stampEnd(verifier.network, stamp)];
+    return ends.every((end) => end === 0 || timeOf(stamp) < end);
+  }
+
+  function needsCheckpoint(): boolean {
+    const keyLives = key !== undefined && Date.now() < key.birth + verifier.network.lifetime;
+    return keyLives && Date.now() >= anchorsEnd(verifier.network, dossier);
+  }
+
+  function check(timestamp?: Timestamp): void {
+    const finding = checkDated(verifier.network, receipt!, dossier, timestamp, possessions);
+    unproven = finding.unproven;
+    must(timestamp || new Date() < finding.expiry, "the receipt has expired, so it is too late to stamp it");
+  }
 
   async function stamp(source: string, signal: AbortSignal): Promise<Timestamp> {
-    const answer = await api.stamp(source, digest, latest(verifier.network).id, signal);
+    if (needsCheckpoint()) {
+      ({ dossier } = parse(verifier.network, await makeReceiptFile(verifier.network, source, receipt!, opening, key, signal)));
+      verifier.revise(dossier.revisions);
+      check();
+      await proveFounders(source, signal);
+    }
+    const answer = await api.stamp(source, digest(), latest(verifier.network).id, signal);
     verifier.revise(answer.revisions);
-    checkLogged(verifier.network, digest, answer.stamp, Date.now());
+    checkLogged(verifier.network, digest(), answer.stamp, Date.now());
     return { stamp: answer.stamp.stamp, restamp: undefined, seal: undefined };
   }
 
-  const until = (each: Timestamp) => checkTimestamp(verifier.network, digest, each).until;
-
   async function seal(had: Timestamp, source: string, signal: AbortSignal): Promise<Timestamp> {
-    const answer = await api.seal(source, digest, had.stamp, latest(verifier.network).id, signal);
+    const answer = await api.seal(source, digest(), had.stamp, latest(verifier.network).id, signal);
     verifier.revise(answer.revisions);
     const offered = { ...answer.timestamp, stamp: had.stamp };
     return until(offered) > until(had) ? offered : had;
@@ -54,11 +76,18 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
     }
   }
 
+  if (best && counts(best)) check(best);
+  else if (!needsCheckpoint()) check();
+  const sealedByRival = rival && best?.seal !== undefined;
+  if (sealedByRival) best = { ...best!, seal: undefined };
+
   return async (source, signal) => {
     await proveFounders(source, signal);
-    best = await (best ? seal(best, source, signal) : stamp(source, signal));
+    best = await (best && counts(best) ? seal(best, source, signal) : stamp(source, signal));
+    must(counts(best), "the anchors were retired before the stamp was made");
     const { network } = verifier;
     must(until(best) >= latest(network).expires || ++denials >= maxDenials, "the member has no seal for the stamp");
+    if (sealedByRival && until(best) < lastTime) return file; // which is worth more to the rival's holders
     return fileOf(network, { ...dossier, revisions: network.revisions.slice(1) }, best, file);
   };
 }

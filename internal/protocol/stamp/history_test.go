@@ -1,0 +1,155 @@
+package stamp
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// history is a network's life, with the receipt files made in it.
+type history struct {
+	*world
+	random *rand.Rand
+	key    chain.Trusted
+	files  []*client.Dossier
+	// other is the network file of someone who has taken each rival revision.
+	other *chain.Network
+}
+
+func (h *history) check(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h *history) makeReceipt() {
+	h.run(time.Second)
+	h.key = h.Renew(h.key)
+	position := mail.Position{Number: 1, Hash: numbered(len(h.files))}
+	a := mail.Attestation{Claim: mail.Claim{Box: mail.Inbox, Position: position}, Key: h.key.Ref}
+	a.Certificate = h.Certify(h.key.Roster, h.key.Roster.Quorum(), a.Digest(h.Network))
+	d := &client.Dossier{
+		Network: h.Network.ID, Receipt: &mail.Receipt{Message: position, Attestation: a}, Key: h.key.Key, Made: h.Now,
+		Pages: []chain.Proof{{Checkpoint: h.Checkpoint(h.key.Ref)}},
+	}
+	s := &stamped{digest: h.digest(d)}
+	h.calls++
+	s.call = h.calls
+	h.member.Stamp(s.call, call.Stamp{Digest: s.digest})
+	d.Stamp, d.Revisions = &chain.Timestamp{Stamp: h.collect(s).Stamp}, h.Network.Revisions()
+	h.files = append(h.files, d)
+}
+
+func (h *history) digest(d *client.Dossier) quorum.Hash {
+	bare := *d
+	bare.Revisions = nil
+	var file struct{ Dossier []byte }
+	h.check(json.Unmarshal(bare.File(), &file))
+	return h.Network.Digest("dossier", wire.Func(func(c *wire.Coder) { c.Fixed(file.Dossier) }))
+}
+
+// revise drafts a revision, makes a receipt while that is signed, and publishes it.
+func (h *history) revise(withRival bool, changes ...func(*chain.Terms)) {
+	before := h.Network
+	r := h.Revise(append(changes, sealing(h.anchors()...))...)
+	after := h.Network
+	h.Network = before
+	h.makeReceipt()
+	if withRival {
+		r = h.Revise(sealing(h.anchors()...))
+		if h.random.IntN(2) == 0 { // or else the anchors never hear of it
+			h.rivals = append(h.rivals, *r)
+		}
+	}
+	h.Network = after
+	h.publish()
+	var err error
+	h.other, err = h.other.Revise(r)
+	h.check(err)
+}
+
+func (h *history) fetchSeal(d *client.Dossier, n *chain.Network) {
+	h.calls++
+	h.member.Seal(h.calls, call.Seal{Digest: h.digest(d), Stamp: d.Stamp.Stamp})
+	d.Stamp, d.Revisions = new(h.await(h.calls).(call.Sealing).Timestamp), n.Revisions()
+}
+
+// audit demands that no file is invalid, and that each is proof as it is, or once its seal is fetched.
+func (h *history) audit(n *chain.Network) {
+	h.Helper()
+	for i, file := range h.files {
+		d := *file
+		finding, err := d.Verify(n)
+		if err == nil && !finding.Expiry.After(h.Now) {
+			h.fetchSeal(&d, n)
+			finding, err = d.Verify(n)
+		}
+		if err != nil || finding.Recorded.IsZero() || !finding.Expiry.After(h.Now) {
+			h.Fatalf("receipt %d is dated %v, and is proof until %v: %v", i, finding.Recorded, finding.Expiry, err)
+		}
+	}
+}
+
+func TestAReceiptStaysProofThroughAnyHistory(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := &history{world: newWorld(t), random: rand.New(rand.NewPCG(seed, 0))}
+			h.key, h.other = h.Genesis(), h.Network
+			steps := []func(){
+				func() { h.revise(false) }, // a renewal that has retired its predecessor before it is published
+				func() {
+					old := h.anchors()
+					h.revise(false, h.fourAnchors, overlap)
+					stop(old...)
+					h.Advance(8 * 24 * time.Hour)
+				},
+				func() {
+					h.revise(true)
+					h.makeReceipt()
+					h.fetchSeal(h.files[h.random.IntN(len(h.files))], h.Network)
+					h.revise(false) // the cure
+				},
+				func() {
+					h.restart(h.anchors()[h.random.IntN(4)], kv.NewMemory())
+					h.run(2 * time.Minute)
+				},
+				func() { h.fetchSeal(h.files[h.random.IntN(len(h.files))], h.Network) },
+			}
+			for range 10 {
+				h.makeReceipt()
+				steps[h.random.IntN(len(steps))]()
+				h.settle()
+				h.audit(h.Network)
+				h.audit(h.other)
+			}
+		})
+	}
+}
+
+func TestAReceiptOutlastsARivalThatNamedOtherAnchors(t *testing.T) {
+	h := &history{world: newWorld(t)}
+	h.key = h.Genesis()
+	other := h.Branch()
+	other.Revise()
+	h.Revise(h.fourAnchors, overlap)
+	h.publish()
+	h.makeReceipt()
+	cured, err := h.Network.Revise(other.Revise(overlap, sealing(h.anchors()...)))
+	h.check(err)
+	h.audit(cured)
+	_, err = h.files[0].Verify(other.Network)
+	knownbug.Expect(t, "LO29", "no checkpoint confirms", err)
+}
