@@ -16,8 +16,8 @@ import (
 const (
 	// maxAnswers bounds the bytes of the latest answers that a client keeps, of which each counts answerOverhead more.
 	maxAnswers, answerOverhead = 8 << 20, 1 << 10
-	// lookAgain is how soon the mailbox is read from its start again, for an answer that may no longer be kept.
-	lookAgain = 30 * time.Second
+	// maxForgotten bounds what a look knows of the answers that it has passed, and that are kept no longer.
+	maxForgotten = 1 << 16
 )
 
 var errIncompleteLetter = errors.New("a file that has not come whole cannot be confirmed")
@@ -62,23 +62,26 @@ func (c *Client) confirmationIn(l *Letter) *mail.Confirmation {
 // wait needs no Receive, and holds none up. It misses a reply that only another client has read, and has acknowledged.
 // Ack takes the reply only once the application has been given all the mail before it in its stream.
 func (c *Client) AwaitReply(ctx context.Context, from Identity, id quorum.Hash) (Letter, error) {
-	return c.takeAnswer(ctx, question{from, id, false})
+	return c.answers.takeAnswer(ctx, question{from, id, false}, c.answers.awaitAnswer)
 }
 
 // AwaitConfirmation is AwaitReply for the confirmation that Envelope.Confirm has asked for. A Dossier can hold it.
 func (c *Client) AwaitConfirmation(ctx context.Context, from Identity, id quorum.Hash) (*mail.Confirmation, error) {
-	letter, err := c.takeAnswer(ctx, question{from, id, true})
+	letter, err := c.answers.takeAnswer(ctx, question{from, id, true}, c.answers.awaitAnswer)
 	return letter.Confirmation, err
 }
 
-// takeAnswer waits for an answer, and notes that the application has it.
-func (c *Client) takeAnswer(ctx context.Context, q question) (Letter, error) {
-	letter, err := c.awaitAnswer(ctx, q)
+// answerSource is a way to get an answer.
+type answerSource func(context.Context, question) (Letter, error)
+
+// takeAnswer gets an answer, and notes that the application has it.
+func (a *answers) takeAnswer(ctx context.Context, q question, get answerSource) (Letter, error) {
+	letter, err := get(ctx, q)
 	if err == nil {
-		err = c.load(&letter)
+		err = a.c.load(&letter)
 	}
 	if err == nil {
-		c.answers.give(q, &letter)
+		a.give(q, &letter)
 	}
 	return letter, err
 }
@@ -125,13 +128,16 @@ type question struct {
 
 // answers are the latest that the client has read, or that its onlooker has. One may come before it is waited for.
 type answers struct {
-	mu      sync.Mutex
-	letters map[question]Letter
-	given   map[letterEnd]uint64 // those that the application has had, each with the number before it
-	order   []question
-	bytes   int
-	waiters map[question]*answerWait
-	look    *look // nil while nobody waits
+	c *Client
+
+	mu       sync.Mutex
+	letters  map[question]Letter
+	given    map[letterEnd]uint64 // those that the application has had, each with the number before it
+	order    []question
+	bytes    int
+	waiters  map[question]*answerWait
+	look     *look // nil while nobody waits
+	searches searches
 }
 
 type answerWait struct {
@@ -142,9 +148,13 @@ type answerWait struct {
 
 // look is one reading of the mailbox from its start, as an onlooker.
 type look struct {
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	forgets bool // it has passed answers that are kept no longer
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	forgotten map[question]bool // once it has maxForgotten, any answer may be
+}
+
+func (l *look) hasForgotten(q question) bool {
+	return l.forgotten[q] || len(l.forgotten) == maxForgotten
 }
 
 var errLookAgain = errors.New("the mailbox must be read again")
@@ -175,15 +185,14 @@ func (a *answers) add(l *Letter) {
 		a.bytes -= answerSize(&oldest)
 		delete(a.given, oldest.end())
 		delete(a.letters, a.order[0])
-		a.order = a.order[1:]
-		if a.look != nil {
-			a.look.forgets = true
+		if a.look != nil && len(a.look.forgotten) < maxForgotten {
+			a.look.forgotten[a.order[0]] = true
 		}
+		a.order = a.order[1:]
 	}
 }
 
-func (c *Client) awaitAnswer(ctx context.Context, q question) (Letter, error) {
-	a := &c.answers
+func (a *answers) awaitAnswer(ctx context.Context, q question) (Letter, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if letter, ok := a.letters[q]; ok {
@@ -191,9 +200,12 @@ func (c *Client) awaitAnswer(ctx context.Context, q question) (Letter, error) {
 	}
 	w := a.join(q)
 	defer a.leave(q)
-	for c.ended(ctx) == nil {
+	if l := a.look; l != nil && ctx.Err() == nil && l.hasForgotten(q) {
+		l.end(errLookAgain)
+	}
+	for a.c.ended(ctx) == nil {
 		if a.look == nil || a.look.ctx.Err() != nil {
-			a.look = c.startLook()
+			a.look = a.startLook()
 		}
 		l := a.look
 		a.mu.Unlock()
@@ -210,7 +222,7 @@ func (c *Client) awaitAnswer(ctx context.Context, q question) (Letter, error) {
 			return Letter{}, err
 		}
 	}
-	return Letter{}, c.ended(ctx)
+	return Letter{}, a.c.ended(ctx)
 }
 
 func (a *answers) join(q question) *answerWait {
@@ -219,10 +231,6 @@ func (a *answers) join(q question) *answerWait {
 	}
 	if a.waiters[q] == nil {
 		a.waiters[q] = &answerWait{come: make(chan struct{})}
-	}
-	if l := a.look; l != nil && l.forgets {
-		l.forgets = false
-		time.AfterFunc(lookAgain, func() { l.end(errLookAgain) })
 	}
 	a.waiters[q].count++
 	return a.waiters[q]
@@ -239,24 +247,25 @@ func (a *answers) leave(q question) {
 	}
 }
 
-func (c *Client) startLook() *look {
-	l := new(look)
-	l.ctx, l.end = context.WithCancelCause(c.ctx)
-	go func() { l.end(c.lookOn(l.ctx)) }()
+func (a *answers) startLook() *look {
+	l := &look{forgotten: map[question]bool{}}
+	l.ctx, l.end = context.WithCancelCause(a.c.ctx)
+	go func() { l.end(a.lookOn(l.ctx, false)) }()
 	return l
 }
 
 // lookOn reads the answers in the mailbox, and acknowledges nothing.
-func (c *Client) lookOn(ctx context.Context) error {
+func (a *answers) lookOn(ctx context.Context, drain bool) error {
 	onlooker, err := Open(Config{
-		Network: c.network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, FilesOnDisk: true, Log: c.config.Log,
+		Network: a.c.network, Secret: a.c.config.Secret, Beside: a.c, Reader: Onlooker,
+		FilesOnDisk: true, Log: a.c.config.Log,
 	})
 	if err != nil {
 		return err
 	}
-	err = onlooker.eachLetter(ctx, false, func(letter Letter) bool {
+	err = onlooker.eachLetter(ctx, drain, func(letter Letter) bool {
 		letter.Awaited = true
-		c.answers.add(&letter)
+		a.add(&letter)
 		return true
 	})
 	return cmp.Or(err, onlooker.Close())

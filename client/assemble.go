@@ -45,11 +45,19 @@ func (c *Client) assembler(proof Proof) *assembler {
 	}
 	if c.assemblers[proof] == nil {
 		c.assemblers[proof] = &assembler{
-			proof: proof, c: c, spool: &spool{dir: c.config.Dir},
+			proof: proof, c: c, spool: &spool{dir: c.config.spoolDir()},
 			unfinished: map[mail.Stream]*incoming{}, missed: map[Identity]uint64{},
 		}
 	}
 	return c.assemblers[proof]
+}
+
+// spoolDir prefers any client's directory to the system's temporary one, which a container may lack.
+func (c *Config) spoolDir() string {
+	if c.Dir == "" && c.Beside != nil {
+		return c.Beside.config.spoolDir()
+	}
+	return c.Dir
 }
 
 // ID names the letter. It is also the hash in its receipt, and the Answers of its replies.

@@ -32,6 +32,8 @@ type line struct {
 	letters []client.Letter
 	pause   time.Duration // after the first has failed
 	due     time.Time
+	// withdraw ends the offer of the first letter. It is nil unless that is on offer.
+	withdraw context.CancelFunc
 }
 
 func (l *line) isEmpty() bool { return len(l.letters) == 0 }
@@ -44,12 +46,13 @@ type handOver func(ctx context.Context, letter *client.Letter, take func() error
 // distribute passes mail to the program until ctx ends, for so many senders at once.
 func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) error {
 	group, ctx := errgroup.WithContext(ctx)
-	b := newBacklog(maxHeld, g.client.Acknowledged, g.log)
+	b := g.backlog
 	defer b.posts.Wait()
 	b.workers, b.held = workers, g.metrics.held
 	group.Go(func() error { return g.eachLetter(ctx, b.add) })
+	group.Go(func() error { return b.keepSifting(ctx) })
 	group.Go(func() error {
-		return b.offer(ctx, func(letter *client.Letter) (taken bool, err error) {
+		return b.offer(ctx, func(ctx context.Context, letter *client.Letter) (taken bool, err error) {
 			err = hand(ctx, letter, func() error {
 				taken = true
 				b.room.Release(heldSize(letter))
@@ -59,8 +62,11 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 				}
 				return g.client.Ack(*letter)
 			})
-			if taken || ctx.Err() != nil {
-				return taken, err
+			if taken {
+				return true, err
+			}
+			if ctx.Err() != nil {
+				return false, nil
 			}
 			g.metrics.failed.Inc()
 			g.log.Warn("the program did not take a message", "id", letter.Position.Hash, "from", letter.From, "reason", err)
@@ -74,7 +80,8 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 type backlog struct {
 	room         *semaphore.Weighted
 	arrived      chan client.Letter
-	crowded      chan struct{} // says that a letter has waited for room
+	visits       chan visit
+	gone         discards
 	acknowledged acknowledged
 	log          *slog.Logger
 	workers      int // how many letters may be with the program at once, if more than one
@@ -87,7 +94,7 @@ type acknowledged func(context.Context, []mail.Stream) (map[mail.Stream]uint64, 
 
 func newBacklog(size int64, ask acknowledged, log *slog.Logger) *backlog {
 	return &backlog{
-		room: semaphore.NewWeighted(size), arrived: make(chan client.Letter), crowded: make(chan struct{}),
+		room: semaphore.NewWeighted(size), arrived: make(chan client.Letter), visits: make(chan visit),
 		acknowledged: ask, log: log, held: prometheus.NewGauge(prometheus.GaugeOpts{}),
 	}
 }
@@ -99,49 +106,20 @@ func (b *backlog) add(ctx context.Context, letter *client.Letter) error {
 		patience, cancel := context.WithTimeout(ctx, siftTime)
 		err := b.room.Acquire(patience, heldSize(letter))
 		cancel()
-		arrived, crowded := b.arrived, b.crowded
-		if err == nil {
-			crowded = nil
-		} else {
-			arrived = nil
+		if err != nil && ctx.Err() == nil {
+			b.log.Warn("the gateway reads no more mail until the program takes some, or its senders are blocked")
+			_ = b.sift(ctx, func(l *line) bool { return l.pause > 0 }) // the next round tries again
+		}
+		if err != nil {
+			continue
 		}
 		select {
-		case arrived <- *letter:
+		case b.arrived <- *letter:
 			return nil
-		case crowded <- struct{}{}:
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
-}
-
-// sift lets go of the letters in some lines that have left the mailbox, as those of a sender do that is blocked.
-func (b *backlog) sift(ctx context.Context, lines []*line) {
-	streams, count := map[mail.Stream]bool{}, 0
-	for _, l := range lines {
-		for i := range l.letters {
-			streams[l.letters[i].Message.Stream] = true
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, siftTime)
-	defer cancel()
-	numbers, _ := b.acknowledged(ctx, slices.Collect(maps.Keys(streams))) // it is asked again about the rest
-	for _, l := range lines {
-		l.letters = slices.DeleteFunc(l.letters, func(letter client.Letter) bool {
-			gone := letter.Position.Number <= numbers[letter.Message.Stream]
-			if gone {
-				count++
-				b.room.Release(heldSize(&letter))
-			}
-			return gone
-		})
-	}
-	b.held.Sub(float64(count))
-	if count > 0 {
-		b.log.Warn("messages that the program did not take were discarded or acknowledged elsewhere", "count", count)
-	} else {
-		b.log.Warn("the gateway reads no more mail until the program takes some, or its senders are blocked")
-	}
 }
 
 // offering is the end of one offer of a line's first letter.
@@ -155,7 +133,7 @@ type offering struct {
 // offer posts each letter until it is taken, and only then its sender's next. One that fails holds up only its own
 // sender, who may be anyone. A failure may be slow, so letters that have failed get at most half of the workers.
 // A single worker tries none again until the others have had as much time as the last failure took.
-func (b *backlog) offer(ctx context.Context, post func(*client.Letter) (taken bool, err error)) error {
+func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.Letter) (taken bool, err error)) error {
 	lines := map[client.Identity]*line{}
 	var ready, failed []*line // in turn, and by when they are due; a line that is with a worker is in neither
 	var rested time.Time
@@ -164,8 +142,11 @@ func (b *backlog) offer(ctx context.Context, post func(*client.Letter) (taken bo
 	start := func(l *line) {
 		busy++
 		letter, o := l.letters[0], offering{line: l, began: time.Now()}
+		offered, withdraw := context.WithCancel(ctx)
+		l.withdraw = withdraw
 		b.posts.Go(func() {
-			o.taken, o.err = post(&letter)
+			defer withdraw()
+			o.taken, o.err = post(offered, &letter)
 			ended <- o
 		})
 	}
@@ -194,9 +175,12 @@ func (b *backlog) offer(ctx context.Context, post func(*client.Letter) (taken bo
 			failed, retrying = failed[1:], retrying+1
 			continue
 		case o = <-ended:
-		case <-b.crowded:
-			b.sift(ctx, failed)
-			failed = slices.DeleteFunc(failed, (*line).isEmpty)
+		case v := <-b.visits:
+			for _, l := range lines {
+				v.do(l)
+			}
+			close(v.done)
+			ready, failed = slices.DeleteFunc(ready, (*line).isEmpty), slices.DeleteFunc(failed, (*line).isEmpty)
 			maps.DeleteFunc(lines, func(_ client.Identity, l *line) bool { return l.isEmpty() })
 			continue
 		case letter := <-b.arrived:
@@ -212,14 +196,20 @@ func (b *backlog) offer(ctx context.Context, post func(*client.Letter) (taken bo
 		if next.pause > 0 {
 			retrying--
 		}
+		next.withdraw = nil
+		withdrawn := !o.taken && b.gone.has(&next.letters[0])
+		if withdrawn {
+			b.room.Release(heldSize(&next.letters[0]))
+			b.held.Dec()
+		}
 		switch {
 		case o.err != nil:
 			return o.err
-		case !o.taken:
+		case !o.taken && !withdrawn:
 			next.pause = min(max(2*next.pause, firstPause), lastPause)
 			next.due = time.Now().Add(next.pause)
 			if workers == 1 {
-				rested = time.Now().Add(time.Since(o.began))
+				rested = time.Now().Add(min(time.Since(o.began), lastPause)) // it may have waited for a Retry-After
 			}
 			place, _ := slices.BinarySearchFunc(failed, next.due, func(l *line, due time.Time) int { return l.due.Compare(due) })
 			failed = slices.Insert(failed, place, next)

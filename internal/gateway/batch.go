@@ -99,7 +99,6 @@ func readBatch(w http.ResponseWriter, r *http.Request, large bodies) ([]*record,
 	}
 	var batch []batched
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
 	if start, _ := decoder.Token(); start != json.Delim('[') {
 		return nil, badRequest("the body is not a JSON array of messages")
 	}
@@ -108,7 +107,7 @@ func readBatch(w http.ResponseWriter, r *http.Request, large bodies) ([]*record,
 			return nil, tooLarge
 		}
 		batch = append(batch, batched{})
-		if err := decoder.Decode(&batch[len(batch)-1]); err != nil {
+		if err := decodeStrictly(decoder, &batch[len(batch)-1]); err != nil {
 			return nil, badRequest("message %d: %w", len(batch), err)
 		}
 	}

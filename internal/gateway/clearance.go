@@ -55,12 +55,12 @@ func expired(cause error) context.Context {
 // takeBack withdraws a message whose key is taken, and with it all later ones to its recipient.
 // Those of them whose keys are free are signed anew.
 func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
-	defer g.takeTurn(to)()
+	defer g.turns.take(to)()
 	withdrawn, err := first.Withdraw()
 	if err != nil {
 		return err
 	}
-	records, err := g.journal.takeBack(to, len(withdrawn)+len(g.turnOf(to).unsent[to]), g.inLog)
+	records, err := g.journal.takeBack(to, len(withdrawn)+len(g.turns.of(to).unsent), g.inLog)
 	if err != nil {
 		return g.mustSave(err)
 	}
@@ -135,10 +135,11 @@ func (g *Gateway) lookUp(ctx context.Context, key string) (*record, error) {
 	return g.current(key)
 }
 
-// follow waits for a pending key's outcome until patience ends. Another copy may know an outcome that is unknown here.
+// follow waits for a pending key's outcome until patience ends.
+// Another copy may have delivered a message that is unknown or refused here.
 func (g *Gateway) follow(ctx, patience context.Context, key string) (*record, error) {
 	r, err := g.await(patience, key)
-	if err == nil && r.State == unknown {
+	if err == nil && (r.State == unknown || r.State == refused) {
 		return g.lookUp(ctx, key)
 	}
 	return r, err

@@ -101,6 +101,7 @@ func (b bodies) fill(r *record, content io.Reader) (size int64, err error) {
 	r.Digest = quorum.Hash(digest.Sum(nil))
 	if r.Envelope != nil {
 		r.Envelope.Sent, r.Envelope.Size = chain.Millis(time.Now()), size
+		r.Envelope.Deadline = r.Envelope.Deadline.UTC() // JSON reads zones that it cannot write
 	}
 	return size, err
 }

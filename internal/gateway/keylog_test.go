@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -313,4 +314,37 @@ func TestIdentitiesThatShareALogAreJudgedApart(t *testing.T) {
 	if claims := l.newClaims(offers).Entries; len(claims) != 1 {
 		t.Errorf("the claims are %v", claims)
 	}
+}
+
+// fillWithABacklog claims long keys until the log is full, each batch's receipts coming so many batches later.
+// It then deletes all, and fails if that makes no room.
+func (u *user) fillWithABacklog(lag int) error {
+	var batches [][]string
+	for !u.log.isFull() {
+		if late := len(batches) - lag; late >= 0 {
+			for _, key := range batches[late] {
+				u.log.receipts[key] = entry{Key: key, Receipt: &receipt{Verified: time.Now()}}
+			}
+		}
+		var offers []offer
+		for _, key := range randomKeys(maxClaims) {
+			offers = append(offers, offer{entry{Key: strings.Repeat(key, 6), Place: new(place)}})
+		}
+		var keys []string
+		for i, verdict := range u.settle(offers) {
+			if verdict == granted {
+				keys = append(keys, offers[i].Key)
+			}
+		}
+		batches = append(batches, keys)
+	}
+	u.live = append(u.live, slices.Concat(batches...)...)
+	u.forget(len(u.live))
+	time.Sleep(time.Minute)
+	return knownbug.If(u.use("after") == 0, "the log can make no room")
+}
+
+func TestDeletionsFreeALogThatABacklogHasFilled(t *testing.T) {
+	withUser(t, 1<<20, func(u *user) { u.check(u.fillWithABacklog(1)) })
+	withUser(t, 1<<20, func(u *user) { knownbug.Expect(u.t, "HG36", "can make no room", u.fillWithABacklog(10)) })
 }

@@ -167,7 +167,7 @@ paths:
       - $ref: "#/components/parameters/key"
     get:
       operationId: reply
-      summary: Wait for the recipient's first reply. That is ordinary mail too, and stays until it is acknowledged.
+      summary: Wait for the recipient's first reply. That is ordinary mail too.
       parameters:
         - $ref: "#/components/parameters/wait"
       responses:
@@ -175,6 +175,8 @@ paths:
         "204": {description: None has come yet. Ask again.}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: The message is not delivered.}
+        "410": {$ref: "#/components/responses/Error", description: "The reply had over 64,000 bytes, and has been acknowledged."}
+        "503": {$ref: "#/components/responses/Error", description: The mailbox cannot be read to its end.}
   /v1/messages/{key}/confirmation:
     parameters:
       - $ref: "#/components/parameters/key"
@@ -197,6 +199,7 @@ paths:
         "204": {description: It has not come yet. Ask again.}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or did not ask for one."}
+        "503": {$ref: "#/components/responses/Error", description: The mailbox cannot be read to its end.}
   /v1/mail:
     get:
       operationId: mail
@@ -267,7 +270,7 @@ paths:
   /v1/senders/{sender}/mail:
     delete:
       operationId: discard
-      summary: Drop a sender's waiting mail without downloading it. Letters that the gateway has already fetched may still come.
+      summary: Drop a sender's waiting mail, also what the gateway has already fetched.
       parameters:
         - $ref: "#/components/parameters/sender"
       responses:

@@ -30,10 +30,14 @@ type reading struct {
 
 	mu      sync.Mutex
 	refused chan struct{} // is closed, and replaced, when a reading ends because the gateway is not listed
+	listed  chan struct{} // is open from such an end until the gateway has been added
 }
 
 func newReading() *reading {
-	return &reading{wanted: make(chan struct{}, 1), begun: make(chan struct{}), refused: make(chan struct{})}
+	r := &reading{wanted: make(chan struct{}, 1), begun: make(chan struct{}), refused: make(chan struct{})}
+	r.listed = make(chan struct{})
+	close(r.listed)
+	return r
 }
 
 // want has the reading begin, and returns a channel that is closed if it is refused.
@@ -55,15 +59,48 @@ func (r *reading) refuse() {
 	r.refused = make(chan struct{})
 }
 
+// suspend keeps letters from the program until resume is called.
+func (r *reading) suspend() (resume func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	listed := make(chan struct{})
+	r.listed = listed
+	return func() { close(listed) }
+}
+
+// whileListed lets the program have a letter only while its acknowledgement would count.
+func (r *reading) whileListed(hand handOver) handOver {
+	return func(ctx context.Context, letter *client.Letter, take func() error) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		r.mu.Lock()
+		listed, refused := r.listed, r.refused
+		r.mu.Unlock()
+		select {
+		case <-listed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		go func() {
+			select {
+			case <-refused:
+				cancel(client.ErrUnlisted)
+			case <-ctx.Done():
+			}
+		}()
+		return hand(ctx, letter, take)
+	}
+}
+
 // receive passes mail on until ctx ends. Nothing is acknowledged to the network before the program has taken it.
 func (g *Gateway) receive(ctx context.Context) error {
 	if g.config.Webhook != "" {
 		hook := newWebhook(&g.config)
 		defer hook.web.CloseIdleConnections()
-		return g.distribute(ctx, g.config.Workers, hook.hand)
+		return g.distribute(ctx, g.config.Workers, g.reading.whileListed(hook.hand))
 	}
 	if g.config.Leases {
-		return g.distribute(ctx, MaxWorkers, g.lessor.lend)
+		return g.distribute(ctx, MaxWorkers, g.reading.whileListed(g.lessor.lend))
 	}
 	return g.eachLetter(ctx, g.mailbox.add)
 }
@@ -85,11 +122,9 @@ func (g *Gateway) resumeReading(ctx context.Context) error {
 
 // eachLetter reads while that is wanted, and the gateway is listed.
 func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *client.Letter) error) error {
-	var retry <-chan time.Time
 	for told := ""; ; {
 		select {
 		case <-g.reading.wanted:
-		case <-retry:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -101,8 +136,21 @@ func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *cl
 			told = err.Error()
 			g.log.Error("the gateway reads no mail", "reason", told)
 		}
-		if g.reading.refuse(); g.config.distributes() {
-			retry = time.After(unlistedRetry)
+		resume := g.reading.suspend()
+		g.reading.refuse()
+		if g.config.distributes() {
+			g.awaitListing(ctx)
+			g.reading.want()
+		}
+		resume()
+	}
+}
+
+// awaitListing returns once the gateway has been added to the devices, or ctx has ended.
+func (g *Gateway) awaitListing(ctx context.Context) {
+	for pause(ctx, unlistedRetry) == nil {
+		if !errors.Is(g.client.Enrol(ctx), client.ErrUnlisted) {
+			return
 		}
 	}
 }
@@ -110,9 +158,9 @@ func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *cl
 func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *client.Letter) error) error {
 	for letter, err := range g.client.Receive(ctx) {
 		if err == nil {
-			err = g.journal.keepConfirmation(letter.Confirmation)
+			err = errors.Join(g.journal.keepConfirmation(letter.Confirmation), g.journal.keepReply(&letter))
 		}
-		if err == nil {
+		if err == nil && !g.backlog.gone.has(&letter) {
 			g.metrics.held.Inc()
 			err = pass(ctx, &letter)
 		}

@@ -71,6 +71,15 @@ func checkRequest(r *http.Request, parameters []string) error {
 	return nil
 }
 
+// keyIn returns the key in the path /v1/messages/KEY. A text that no post could give may be another identity's key.
+func keyIn(r *http.Request) (string, error) {
+	key, err := url.PathUnescape(strings.Split(r.URL.EscapedPath(), "/")[3])
+	if err != nil || !validKey.MatchString(key) {
+		return "", errNoSuchKey
+	}
+	return key, nil
+}
+
 func differ(values []string) bool {
 	return slices.ContainsFunc(values, func(value string) bool { return value != values[0] })
 }

@@ -36,5 +36,15 @@ func aboutSender(do func(context.Context, client.Identity) error) route {
 }
 
 func (g *Gateway) discard(ctx context.Context, sender client.Identity) error {
-	return g.client.Discard(ctx, func(from client.Identity) bool { return from == sender })
+	if err := g.client.Discard(ctx, func(from client.Identity) bool { return from == sender }); err != nil {
+		return err
+	}
+	return g.sift(ctx, sender)
+}
+
+func (g *Gateway) block(ctx context.Context, sender client.Identity) error {
+	if err := g.client.Block(ctx, sender); err != nil {
+		return err
+	}
+	return g.sift(ctx, sender)
 }

@@ -64,25 +64,26 @@ func (g *Gateway) submit(records ...*record) error {
 	if len(records) == 0 {
 		return nil
 	}
+	// The wait for the turn counts, so callers behind a file wait side by side.
+	patience, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
+	defer cancel()
 	to := records[0].To
-	defer g.takeTurn(to)()
+	defer g.turns.take(to)()
 	fresh, err := g.journal.begin(records...)
 	switch {
 	case err != nil || len(fresh) == 0:
 		return g.mustSave(err)
 	case g.keyLog.isFull():
 		return g.mustSave(g.journal.refuseAll(fresh, errLogFull))
-	case len(g.turnOf(to).unsent[to]) > 0:
+	case len(g.turns.of(to).unsent) > 0:
 		return g.mustSave(g.journal.refuseAll(fresh, errBacklog))
 	}
-	return g.hand(fresh)
+	return g.hand(patience, fresh)
 }
 
 // hand gives the client the end of a recipient's queue, up to maxHanded under one sync.
 // If the client will not have a message, that is refused with all after it, so that a repeat keeps their order.
-func (g *Gateway) hand(records []*record) error {
-	patience, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
-	defer cancel()
+func (g *Gateway) hand(patience context.Context, records []*record) error {
 	for len(records) > 0 {
 		first, err := g.queue(patience, records[0])
 		if err != nil {

@@ -79,7 +79,7 @@ func TestWorkersKeepEachSendersOrderAndHalfAreFreeOfFailures(t *testing.T) {
 			}
 		})
 		var next [friends]byte
-		_ = b.offer(ctx, func(letter *client.Letter) (bool, error) {
+		_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
 			from := letter.From[0]
 			if from >= friends {
 				time.Sleep(webhookTime)

@@ -38,13 +38,7 @@ func openUnstamped(tx *boltfile.Tx) error {
 	if bucket, err := tx.CreateBucketIfNotExists(unstampedBucket); err != nil || bucket.Sequence() > 0 {
 		return err
 	}
-	return tx.Bucket(recordBucket).ForEach(func(key, _ []byte) error {
-		r, err := read(tx, key)
-		if err != nil {
-			return err
-		}
-		return awaitStamp(tx, r)
-	})
+	return eachRecord(tx, awaitStamp)
 }
 
 // keptReceipt is a record's receipt file, on its way to the anchors and back.

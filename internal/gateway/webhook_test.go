@@ -27,7 +27,7 @@ func TestLettersOnWhichAWebhookHangsDelayOthersOnlyOnce(t *testing.T) {
 			}
 		})
 		calls := map[client.Identity]int{}
-		_ = (&backlog{arrived: arrived}).offer(ctx, func(letter *client.Letter) (bool, error) {
+		_ = (&backlog{arrived: arrived}).offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
 			if ctx.Err() != nil {
 				return false, ctx.Err()
 			}
@@ -57,7 +57,7 @@ func TestLettersThatWereDiscardedMakeRoomForOthers(t *testing.T) {
 			}
 		}()
 		var taken []uint64
-		_ = b.offer(ctx, func(letter *client.Letter) (bool, error) {
+		_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
 			if letter.Message.Stream == stranger && time.Since(began) < time.Minute {
 				return false, nil
 			}

@@ -27,6 +27,7 @@ import (
 type gatewayProcess struct {
 	*live
 	args []string
+	env  []string
 	cmd  *exec.Cmd
 	url  atomic.Value
 }
@@ -40,6 +41,7 @@ func (l *live) gateway(args ...string) *gatewayProcess {
 
 func (g *gatewayProcess) start() {
 	g.cmd = g.command("lanternet", g.args...)
+	g.cmd.Env = append(g.cmd.Env, g.env...)
 	stdout, _ := g.cmd.StdoutPipe()
 	g.check(g.cmd.Start())
 	var started struct{ URL string }

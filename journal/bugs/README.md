@@ -42,6 +42,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
 - [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
+- [HG36](HG36.md): If a gateway's key log fills while claims without receipts take a third of it or more, deleting keys may not free it. That takes about a thousand messages on their way with `--mailbox 1MiB`, and by that ratio 250,000 by default. (`TestDeletionsFreeALogThatABacklogHasFilled`)
 
 ## Late mail
 

@@ -1,13 +1,13 @@
 import type { Mail } from "./inbox.js";
-import { Deadline, sleep } from "./patience.js";
+import { Deadline } from "./patience.js";
 import type { Hex } from "./wire.js";
 
 /** The bytes of the latest answers that a client keeps, and what each counts besides its data. */
 const maxAnswers = 8 << 20;
 const overhead = 1 << 10;
 
-/** How soon the mailbox is read from its start again, for an answer that may no longer be kept. */
-const lookAgain = 30_000;
+/** Bounds what a look knows of the answers that it has passed, and that are kept no longer. At that, any may be. */
+const maxForgotten = 1 << 16;
 
 /** Says which answer is wanted. */
 export const question = (from: Hex, id: Hex, confirmation: boolean): string => `${from}/${id}/${confirmation}`;
@@ -22,8 +22,8 @@ export class Answers {
   private readonly letters = new Map<string, Mail>();
   private bytes = 0;
   private readonly waiters = new Map<string, Set<Waiter>>();
-  /** The onlooker's reading, while anyone waits. It `forgets` once it has passed answers that are kept no longer. */
-  private look?: { reading: Deadline; forgets: boolean };
+  /** The onlooker's reading, while anyone waits. */
+  private look?: { reading: Deadline; forgotten: Set<string> };
 
   constructor(private readonly lookOn: (signal: AbortSignal) => AsyncIterable<Mail>) {}
 
@@ -39,7 +39,7 @@ export class Answers {
       if (this.bytes <= maxAnswers || oldest === asked) break;
       this.letters.delete(oldest);
       this.bytes -= envelope!.size + overhead;
-      if (this.look) this.look.forgets = true;
+      if (this.look && this.look.forgotten.size < maxForgotten) this.look.forgotten.add(oldest);
     }
   }
 
@@ -52,7 +52,7 @@ export class Answers {
       return await new Promise<Mail>((resolve, reject) => {
         this.waiters.set(asked, waiters.add((waiter = { resolve, reject })));
         void waiting.ended().then(() => reject(signal?.reason ?? closed.reason));
-        this.keepLooking();
+        this.keepLooking(asked);
       });
     } finally {
       waiting.end();
@@ -62,17 +62,12 @@ export class Answers {
     }
   }
 
-  private keepLooking(): void {
+  private keepLooking(asked: string): void {
     const { look } = this;
+    if (look && (look.forgotten.has(asked) || look.forgotten.size === maxForgotten)) look.reading.end();
     if (!look || look.reading.signal.aborted) {
-      this.look = { reading: new Deadline(Infinity), forgets: false };
+      this.look = { reading: new Deadline(Infinity), forgotten: new Set() };
       void this.read(this.look.reading);
-    } else if (look.forgets) {
-      look.forgets = false;
-      void sleep(lookAgain, look.reading.signal).then(() => {
-        look.reading.end();
-        if (this.waiters.size > 0) this.keepLooking();
-      });
     }
   }
 

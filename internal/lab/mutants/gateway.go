@@ -71,7 +71,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it tells an unknown outcome without a reading",
-			clearance, "if err == nil && r.State == unknown {", "if false {",
+			clearance, "if err == nil && (r.State == unknown || r.State == refused) {", "if false {",
 			inPackage("gateway", "TestTheLogGivesTheOutcome"), "unknown",
 		},
 		{

@@ -108,7 +108,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a gateway lets go of a letter that is still in the mailbox",
-			"internal/gateway/backlog.go", "<= numbers[letter.Message.Stream]", "<= numbers[letter.Message.Stream]+1",
+			"internal/gateway/sifting.go", "Number <= number", "Number <= number+1",
 			inPackage("gateway", "TestLettersThatWereDiscarded"), "the webhook has taken",
 		},
 		{

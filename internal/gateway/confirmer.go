@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// confirmer sends the gateway's confirmations. It has a client of its own, from the first one on, since each message
+// of the main client has a key, and strangers must not be able to use up the room for those.
+type confirmer struct {
+	config client.Config
+	opened chan struct{} // is closed once that has been tried
+
+	mu     sync.Mutex
+	client *client.Client
+	err    error // why there is no client, and never will be
+}
+
+// startConfirmer goes on with the confirmations of earlier runs.
+func (g *Gateway) startConfirmer() error {
+	main := &g.config.Client
+	dir := filepath.Join(main.Dir, "confirmations")
+	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log,
+		Beside: g.client, Dir: dir}
+	g.confirmer.opened = make(chan struct{})
+	if !exists(dir) {
+		return nil
+	}
+	_, err := g.confirmer.open()
+	return err
+}
+
+func (c *confirmer) open() (*client.Client, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.client == nil && c.err == nil {
+		c.client, c.err = client.Open(c.config)
+		close(c.opened)
+	}
+	return c.client, c.err
+}
+
+// wait returns why ctx has ended, or why no more can be confirmed.
+func (c *confirmer) wait(ctx context.Context) error {
+	select {
+	case <-c.opened:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	sender, err := c.open()
+	if err != nil {
+		return err
+	}
+	return sender.Wait(ctx)
+}
+
+func (c *confirmer) close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.client == nil {
+		c.err = client.ErrClosed
+		return nil
+	}
+	return c.client.Close()
+}
+
+// confirm saves the confirmation of a letter that the program has taken, if the letter asks for one. A sender that
+// takes no mail goes without, since it must not hold up the reading.
+func (c *confirmer) confirm(letter *client.Letter) error {
+	if !letter.Confirm || letter.Incomplete {
+		return nil
+	}
+	sender, err := c.open()
+	if err != nil {
+		return err
+	}
+	_, err = sender.Confirm(expired(errBacklog), *letter)
+	if errors.Is(err, errBacklog) || errors.Is(err, mail.ErrMailboxFull) || errors.Is(err, client.ErrIdentity) {
+		c.config.Log.Warn("a message is not confirmed", "id", letter.ID(), "from", letter.From, "reason", err)
+		return nil
+	}
+	return err
+}
