@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** Both clients take a stamp as void if its own anchors or the checkpoint's had been retired. They then fetch a new checkpoint and a new stamp, while the key lives.
 
-**Test.** `TestAnOverlapEndsBetweenACheckpointAndItsStamp` and `TestAReceiptOfRetiredAnchorsIsStampedAgain`, in `client`. TypeScript's half has no test of its own.
+**Test.** `TestAnOverlapEndsBetweenACheckpointAndItsStamp` and `TestAReceiptOfRetiredAnchorsIsStampedAgain`, in `client`. TypeScript's `stamp.test.ts` checks that such a file gets a new checkpoint.
 
 **Cost.** With `--overlap 0s`, `stamp` must be run before the key expires. After that, a genuine file and the thief's rest on the same stolen keys.

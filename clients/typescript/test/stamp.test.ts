@@ -31,3 +31,13 @@ test("a file whose key has expired is not stamped", () => {
   assert.throws(() => stamper(new Verifier(network, undefined), expired), /too late/);
   test.mock.timers.reset();
 });
+
+test("a stamp that was made after its anchors' retirement is not sealed, but made again", async (t) => {
+  const { file, recorded } = files.find(({ note }) => note === "genuine, and sealed")!;
+  const successor = { ...network.revisions.at(-1)!, number: 2n, retires: recorded! };
+  const verifier = new Verifier({ ...network, revisions: [network.revisions[0]!, successor] }, undefined);
+  t.mock.timers.enable({ apis: ["Date"], now: recorded! + 1000 });
+  const calls = t.mock.method(globalThis, "fetch", async () => new Response(null, { status: 503 })).mock;
+  await assert.rejects(stamper(verifier, JSON.stringify(file))("http://member.invalid", new AbortController().signal));
+  assert.match(String(calls.calls[0]!.arguments[0]), /\/Prove$/);
+});
