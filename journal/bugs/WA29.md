@@ -9,7 +9,8 @@ State: fixed.
 **Cause.** A member checked a reader's device only when the `Read` began. The gateway's backlog ran on after its reading had ended.
 
 **Fix.** A member checks the device before each page of mail, and ends the `Read` with `DEVICES`. That is all that nodes can do: a member that lags or lies can still serve a removed device, which has the identity's key.
+A gateway that is not listed lends nothing.
 
-**Test.** `TestAnOpenReadOfARemovedDeviceGetsNoLaterMail`.
+**Test.** `TestAnOpenReadOfARemovedDeviceGetsNoLaterMail` and `TestAGatewayThatIsNotListedLendsNothing`.
 
 **Cost.** Each edit of the list has the running readers subscribe again.
