@@ -1,4 +1,5 @@
-# `make test` is all that CI runs. It needs Go, a C compiler, Node 20, Python 3.11 and micromamba, and installs the rest into bin/.
+# `make test` is all that CI runs. It needs Go, a C compiler, Node 20, Python 3.11 and micromamba.
+# It installs the linters into bin/, and Debian's packages of whatever `open-bugs` lacks.
 
 GOLANGCI_VERSION := v2.12.2
 GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
@@ -13,7 +14,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint lint-python devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release quick test lint lint-python open-bugs devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -25,6 +26,7 @@ quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
 	go test -short -vet=off ./...
 
 # A large machine runs all stages at once. A small one runs the first beside each of the others in turn.
+# The stage open-bugs runs last and alone, since it starts over a hundred nodes.
 # Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
 STAGES := simulated live race typescript unit lanes lint
 SMALL = $(shell [ "$$(nproc)" -lt 16 ] && echo yes)
@@ -36,9 +38,10 @@ CLOCKLESS := simulated lanes lint
 test: ## Run the linters and all tests; JOBS=1 gives each stage that uses a real clock the machine to itself
 ifeq ($(JOBS),1)
 	@$(MAKE) $(STAGE_FLAGS) --jobs=$(words $(CLOCKLESS)) $(CLOCKLESS); status=$$?; \
-	$(MAKE) $(STAGE_FLAGS) --jobs=1 $(filter-out $(CLOCKLESS),$(STAGES)) && exit $$status
+	$(MAKE) $(STAGE_FLAGS) --jobs=1 $(filter-out $(CLOCKLESS),$(STAGES)) open-bugs && exit $$status
 else
-	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) $(STAGES)
+	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) $(STAGES); status=$$?; \
+	$(MAKE) $(STAGE_FLAGS) open-bugs && exit $$status
 endif
 
 # A cache shared with another checkout would report findings under that one's paths.
@@ -48,10 +51,13 @@ lint: lint-python $(GOLANGCI) clients/typescript/node_modules
 	clients/typescript/node_modules/.bin/oxlint
 	clients/typescript/node_modules/.bin/tsc --noEmit --project clients/typescript
 
+BUG_SCRIPTS := internal/livetest/openbugs/scripts
+
 lint-python: $(PYTHON_TOOLS)/bin/mypy
-	$(PYTHON_TOOLS)/bin/ruff check --no-cache examples/devices
-	$(PYTHON_TOOLS)/bin/ruff format --no-cache --diff examples/devices
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache examples/devices $(BUG_SCRIPTS)
+	$(PYTHON_TOOLS)/bin/ruff format --no-cache --diff examples/devices $(BUG_SCRIPTS)
 	cd examples/devices && $(PYTHON_TOOLS)/bin/mypy --cache-dir $(PYTHON_TOOLS)/cache .
+	cd $(BUG_SCRIPTS) && $(PYTHON_TOOLS)/bin/mypy --cache-dir $(PYTHON_TOOLS)/cache .
 
 $(PYTHON_TOOLS)/bin/mypy:
 	micromamba create --yes --quiet --prefix $(PYTHON_TOOLS) --override-channels --channel conda-forge ruff=$(RUFF_VERSION) mypy=$(MYPY_VERSION)
@@ -82,6 +88,12 @@ lanes:
 
 typescript: build clients/typescript/node_modules
 	cd clients/typescript && npm test
+
+open-bugs: clients/typescript/node_modules browser/node_modules ## Show the open bugs on real processes; ONLY=id picks some, CONTROL=1 leaves their triggers out
+	(PATH="$$PATH:/usr/sbin"; for tool in tc strace openssl "$${CHROMIUM:-chromium}"; do command -v "$$tool" || exit; done) || \
+		$(SUDO) sh -c 'apt-get update && apt-get install -y iproute2 strace openssl chromium'
+	cd clients/typescript && npm run build
+	go test -count=1 -timeout 3h ./internal/livetest/openbugs -scripts $(if $(SMALL),2,16) $(if $(ONLY),-v -run 'OpenBugs/^($(ONLY))$$') $(if $(CONTROL),-control)
 
 slow-tests: ## Measure which tests `make quick` must leave out, after adding a slow one
 	go run ./internal/lab/slow/measure

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // Two clients of one identity are open together, and their clocks are behind its ranks. They then have no order
-// between them, which is a limit. Each keeps its own, and nothing is lost or repeated.
+// between them, which is a bug. Each keeps its own, and nothing is lost or repeated.
 func TestClientsThatAreOpenTogether(t *testing.T) {
 	t.Run("AfterAnEarlierClientsClockWasAhead", func(t *testing.T) {
 		inWorld(t, func(w *world) {
@@ -46,6 +47,7 @@ func TestClientsThatAreOpenTogether(t *testing.T) {
 			if read != "0123" && read != "0132" {
 				w.Errorf("read %s", read)
 			}
+			knownbug.Expect(w, "KN6", "0132", knownbug.If(read != "0123", "read %s", read))
 		})
 	})
 }

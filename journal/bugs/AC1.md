@@ -19,6 +19,6 @@ But a section counts as loaded for 20 s after its last signed word, and the outa
 
 **Fix.** None has been tried. A destination that gives no receipts at all could be exempt, but that needs `make gates`, since a partition under load is where the rule helps. The scenario is unchanged.
 
-**Test.** `make record ONLY=Backlog`, on busy cores.
+**Test.** `TestALoadedSectionAcceptsMailForASectionThatIsDown`, in `internal/protocol/core`, is expected to fail. `make record ONLY=Backlog` meets it on busy cores.
 
 **Known issue.** While a section is loaded, and for some 20 s afterwards, mail for a section that is down waits up to a minute to be accepted. A sender that has no state and leaves sooner has no promise for it. No accepted mail is lost.

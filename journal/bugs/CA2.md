@@ -11,6 +11,6 @@ The lab starts all its senders at time 0, and in the next 30 s there were 16 rec
 
 **Fix.** None.
 
-**Test.** `make build`, then `bin/lanternet-lab sim workloads/busy-one-off.json --client-cores 2 --until 150s`, or `bench` on seven cores.
+**Test.** `TestFullMachines/OneOffSenders`, in `internal/lab/sim`, is expected to fail. On real processes, run `lanternet-lab bench workloads/busy-one-off.json` on seven cores.
 
 **Known issue.** Offered ten times its capacity by senders who each send about once, a network delivers only two thirds of that capacity. When tens of thousands of clients start at once on a few sections, next to no mail moves for 30 s.

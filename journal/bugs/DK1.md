@@ -1,6 +1,6 @@
 # DK1. If most of a section comes back from snapshots or lies, a drain can end early, or the key can fork
 
-State: limit. It is part of what is left of DX1.
+State: reopened as [KN7](KN7.md). It is part of what is left of DX1.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 

@@ -10,6 +10,6 @@ State: open.
 
 **Fix.** None. A higher bound costs every partition more. Relays that search for themselves would remove the cause.
 
-**Test.** `TestAnyNumberOfDarkSectionsHideNoDestination`, in `internal/protocol/core` with `-long`, is expected to fail.
+**Test.** `TestAnyNumberOfDarkSectionsHideNoDestination`, in `internal/protocol/core`, is expected to fail.
 
 **Known issue.** If a section holds accepted mail for dozens of sections that are cut off, and a hostile leader lies on the way to another, mail for that one can take over 30 s. Nothing is lost.

@@ -1,6 +1,6 @@
 # DS3. A founder whose whole directory is restored from when it was alone starts a network of its own
 
-State: gone. It was what was left of DS2.
+State: gone, but for [KN9](KN9.md). It was what was left of DS2.
 
 **Found by.** The developer who was fixing DS2.
 

@@ -1,6 +1,6 @@
 # K3. A section that loses over a third of its members for good never signs again by itself
 
-State: limit. It is in [the limits](../../docs/limits.md#running-a-node-or-a-network).
+State: reopened as [KN11](KN11.md). It is in [the limits](../../docs/limits.md#running-a-node-or-a-network).
 
 **Found by.** The review of 273faac, among what that build's documents and tests already admitted.
 
@@ -21,4 +21,4 @@ What a section had recorded can be read meanwhile. If no member survives, mail t
 | A neighbour stores and signs every receipt | It adds a round between sections to each message, and is only a larger section with a larger third. |
 | A quorum of 13 | Two of those share one member, who may be hostile. |
 
-**Test.** `TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder`, which replaced the expected failure `TestASectionGoesOnThatHasLostTwelveOfTwentyFive`. `TestSurvivorsServeTheirMail` shows that its mail stays readable.
+**Test.** `TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder`, beside the expected failure `TestASectionGoesOnThatHasLostTwelveOfTwentyFive`. `TestSurvivorsServeTheirMail` shows that its mail stays readable.

@@ -10,6 +10,13 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lost mail and wrong answers
 
+- [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [LO27](LO27.md): If a restore forks a key, and `checkpoint` chooses a branch, members on the other branch never come over. Mail with receipts that only they hold is never read. (`TestOpenBugs/LO27`)
+- [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
+- [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
+- [KN5](KN5.md): Accepted mail stays in a section that has lost its quorum, if its certificate is two keys old or its recipient is there too. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`)
+- [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)
+- [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV3](RV3.md): A reader can be served a message that no honest member of its section ever records. If the network is then down for over five hours, old disks make the sender's section forget that message, and a clone of the running sender signs another for its number, the other gets a receipt and that reader cannot take it. Its other senders' mail can then wait until that sender's is discarded. (`TestNoRivalOfACertifiedMessageGetsAReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
@@ -17,19 +24,25 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [GS1](GS1.md): If a gateway is killed, and stays down for over five hours, the receipts of its last two seconds can no longer be stamped, unless their files were fetched. The keys stay delivered. (`TestApplications/a_gateway_stamps_its_receipts_as_it_stops`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
+- [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
+- [KN8](KN8.md): An attacker who holds a client's clock and connections, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
-## Collapse under overload
+## A rescue fails, or is not enough
 
-- [CO4](CO4.md): When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done. With 400 nodes on three cores, and half their sections 400 links behind, that took 45 s, and the slowest receipt 36 s. Nothing is lost. (`make collapse ONLY=stale-sections`)
-- [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
-- [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
-- [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key. (`speed/sections/hostile.json`)
-- [CA2](CA2.md): Offered ten times its capacity by senders who each send about once, a network delivers only two thirds of that capacity. When tens of thousands of clients start at once on a few sections, next to no mail moves for 30 s. (`workloads/busy-one-off.json`)
-- [LA3](LA3.md): If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it. (`make workloads ONLY=harsh-attack`)
-- [AU1](AU1.md): If hostile members, old disks and a partition meet on machines with no CPU to spare, a section's receipts can take over a minute, also after there is CPU again. (`make audit`, on shared cores)
+- [HG1](HG1.md): If two of four anchors are off for six hours, or lose `store/`, neither comes back, and no new client or node can start. `rescue` helps only if a sound anchor runs it with `--node` of a stuck one. (`TestOpenBugs/HG1`)
+- [HG2](HG2.md): After a partition of over five hours with two anchors on each side, no order gets three signatures, so accepted mail does not cross. It takes all anchors' keys on one machine, and an order from each side. (`TestOpenBugs/HG2`)
+- [HG41](HG41.md): If most members of a section have lost `store/`, and the rest have older backups, no rescue order revives it. Restarting each with `--without` for the others does. (`TestOpenBugs/HG41`)
+- [HG3](HG3.md): The rescue of a section that was cut off needs three operators to sign between two changes of its key, so within an hour, and not the 12 hours that the command says. (`TestOpenBugs/HG3`)
+- [HG10](HG10.md): After a section that had no quorum is rescued, each of its gateways stops sending within about 100 messages, for a day. (`TestOpenBugs/HG10`)
+- [WA20](WA20.md): If most members of a section lose `store/` at once and run again, it gives no receipts, and `rescue` sees nothing wrong. Restarting with `--without` cures it. (`TestOpenBugs/WA20`)
 
 ## A section stops, or refuses new mail
 
+- [HG32](HG32.md): SIGTERM does not wait for its turn if several members get it within seconds, or the section is small. The section then stops until one of them returns. (`TestOpenBugs/HG32`)
+- [HG6](HG6.md): Behind TCP relays, such as tunnels and sidecars, nodes keep connections that have gone silent, so a section can stay without a quorum though new connections work. (`TestOpenBugs/HG6`)
+- [HG5](HG5.md): If a real disk fills before the `disk` setting does, it can stay full after the mail is read, and the section takes no mail until those members restart. (`TestOpenBugs/HG5`)
+- [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
+- [HG11](HG11.md): If a section renews its key while it is cut off, and then loses its quorum, its accepted mail waits for a rescue. (`TestOpenBugs/HG11`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
@@ -44,14 +57,49 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
 - [HG36](HG36.md): If a gateway's key log fills while claims without receipts take a third of it or more, deleting keys may not free it. That takes about a thousand messages on their way with `--mailbox 1MiB`, and by that ratio 250,000 by default. (`TestDeletionsFreeALogThatABacklogHasFilled`)
 
+## A client stops
+
+- [HG4](HG4.md): If a gateway or Go client has mail for over a thousand recipients who refuse it, none of its other mail leaves. A restart does not help. (`TestOpenBugs/HG4`)
+- [HG7](HG7.md): At 256 kbit/s upstream, a Go reader that has read about 2,000 streams gets no more mail, and says nothing, until it is restarted. Faster lines take more streams. (`TestOpenBugs/HG7`)
+- [HG8](HG8.md): After catching up with 500 streams at 256 kbit/s upstream, a Go reader uploads without end. Its later acknowledgements are not stored, and new mail may stop coming. (`TestOpenBugs/HG8`)
+- [HG9](HG9.md): At 256 kbit/s upstream, with 1,000 streams of one sender waiting, drains end as incomplete in a healthy section, and TypeScript's `receive` gives nothing. (`TestOpenBugs/HG9`)
+- [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
+- [HG13](HG13.md): In a section that a flood has crowded, a recipient that has ever read can neither allow a sender nor add a device. (`TestOpenBugs/HG13`)
+- [HG39](HG39.md): At 256 kbit/s, with mail from 300 senders waiting, a recipient can neither list its mailbox nor block a sender. (`TestOpenBugs/HG39`)
+- [HG23](HG23.md): After some 1,500 identities have asked for confirmations and refused them, `recv --drain` sends nobody else one. (`TestOpenBugs/HG23`)
+- [HG19](HG19.md): An open TypeScript client that has neither sent nor read for six hours needs the anchors for its next message. The message waits. (`TestOpenBugs/HG19`)
+- [HG20](HG20.md): In a browser, mail for a hundred recipients in a section that is down makes other mail late, and drains fail. Over plain HTTP a few are enough. (`TestOpenBugs/HG20`)
+- [HG26](HG26.md): The default mailbox holds only three files of 64 MiB. Four that come at once can all stall, until one is discarded. (`TestOpenBugs/HG26`)
+
+## A node stays down or out
+
+- [HG15](HG15.md): A node that crashes, as for lack of memory, exits with 2. `deploy/lanternet.service` takes that for bad usage, and leaves it down. (`TestOpenBugs/HG15`)
+- [HG17](HG17.md): A node or gateway that logs into a pipe dies when that pipe's reader goes, and `deploy/lanternet.service` does not restart it. (`TestOpenBugs/HG17`)
+- [HG16](HG16.md): A passing disk error while a node starts can make it exit with 2, which `deploy/lanternet.service` never restarts. (`TestOpenBugs/HG16`)
+- [HG33](HG33.md): While one anchor is down and another waits after a restart, applicants use up their address's slots, and then cannot join for a week. (`TestOpenBugs/HG33`)
+- [HG40](HG40.md): A node that is restored from `node.key` alone, at a new address, usually loses its seat and its ticket, and is out for four hours. (`TestOpenBugs/HG40`)
+- [HG18](HG18.md): If every node has a new address, `--seed` reunites them only by chance, after minutes. (`TestOpenBugs/HG18`)
+- [KN14](KN14.md): A node whose disk stalls answers nothing, not even `status`. `leave` and rejoining can wait for ever, and a gateway can take twice its memory limit. (`TestOpenBugs/KN14`)
+
+## Collapse under overload
+
+- [CO4](CO4.md): When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done. With 400 nodes on three cores, and half their sections 400 links behind, that took 45 s, and the slowest receipt 36 s. Nothing is lost. (`make collapse ONLY=stale-sections`)
+- [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
+- [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
+- [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key. (`speed/sections/hostile.json`)
+- [CA2](CA2.md): Offered ten times its capacity by senders who each send about once, a network delivers only two thirds of that capacity. When tens of thousands of clients start at once on a few sections, next to no mail moves for 30 s. (`TestFullMachines/OneOffSenders`)
+- [LA3](LA3.md): If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it. (`TestFullMachines/ForgersAndJoins`)
+- [AU1](AU1.md): If hostile members, old disks and a partition meet on machines with no CPU to spare, a section's receipts can take over a minute, also after there is CPU again. (`TestFullMachines/LiarsOldDisksAndAPartition`)
+
 ## Late mail
 
+- [HG38](HG38.md): If a router forgets a gateway's connections, it sends nothing for over 45 s. Nothing is lost. (`TestOpenBugs/HG38`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
-- [AC1](AC1.md): While a section is loaded, and for some 20 s afterwards, mail for a section that is down waits up to a minute to be accepted. A sender that has no state and leaves sooner has no promise for it. No accepted mail is lost. (`make record ONLY=Backlog`)
+- [AC1](AC1.md): While a section is loaded, and for some 20 s afterwards, mail for a section that is down waits up to a minute to be accepted. A sender that has no state and leaves sooner has no promise for it. No accepted mail is lost. (`TestALoadedSectionAcceptsMailForASectionThatIsDown`)
 - [SD3](SD3.md): In rare simulated runs a section stays sealed for over 30 s after an outage. No mail was seen to be lost. (`make campaign`, rarely)
 - [SD4](SD4.md): If most of a section restarts and a third of its members are hostile, the first message of a new stream can take over 30 s. So can mail that waits for a merge, if several hostile members lead in a row; three such leaders also cost a newcomer ten minutes. No mail was seen to be lost. (`make campaign`, rarely)
-- [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnSlowerLinesHoldsUpNoOtherMail`)
+- [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail`)
 - [SD1](SD1.md): If most of a section restarts during a handover and a third of its members are hostile, mail can take somewhat over 30 s from the restart. Nothing is lost. (`TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird`)
 - [SD2](SD2.md): If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried. (`make campaign`, rarely)
 - [DN1](DN1.md): If a section holds accepted mail for dozens of sections that are cut off, and a hostile leader lies on the way to another, mail for that one can take over 30 s. Nothing is lost. (`TestAnyNumberOfDarkSectionsHideNoDestination`)
@@ -69,6 +117,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Lesser ones
 
+- [WA25](WA25.md): After members whose disks were full restart with room, the others say for a minute that they are not ready. Mail flows meanwhile. (`TestOpenBugs/WA25`)
 - [DK7](DK7.md): If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone. (`TestAnchorsThatAllRestartSignNoSlotTwice`)
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)

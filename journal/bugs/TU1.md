@@ -1,6 +1,6 @@
 # TU1. A client whose clock an attacker sets back to its last run believes the keys of that day
 
-State: limit. It is in [the limits](../../docs/limits.md#a-client-whose-clock-is-controlled). It is what is left of K9.
+State: reopened as [KN8](KN8.md). It is in [the limits](../../docs/limits.md#a-client-whose-clock-is-controlled). It is what is left of K9.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -27,4 +27,4 @@ Only the anchors' fresh word differs, and to wait for that at every start, and e
 A node already counts time by it (`internal/daemon/node/clock.go`), and `Verifier.Clock` deliberately drops that reading. Both clients could advance their time by at least what the monotonic clock has counted.
 That is not built. It must be reconciled with `Rewind`, since a clock that was wrongly ahead would no longer be caught up with, and a reboot defeats it.
 
-**Test.** `TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight` in `client`, which replaced the expected failure `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`.
+**Test.** `TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight` in `client`, beside the expected failure `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`.

@@ -46,7 +46,7 @@ func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 	bugs, _ := fs.Glob(root, "journal/bugs/*[0-9].md")
 	open := ids(t, root, `\A# `+id+`\. .*\n\nState: open`, bugs...)
-	marked := ids(t, root, `(?:knownbug\.Expect|knownBug)\([\w.]+, "`+id+`"`, tests...)
+	marked := ids(t, root, `(?:(?:knownbug\.Expect|knownBug)\([\w.]+,|\{bugID:) "`+id+`"`, tests...)
 	elsewhere := ids(t, root, `(?s)\A# `+id+`\..*State: open.*\n\*\*Test\.\*\* .make `, bugs...) // shown by a target of their own
 	if shown := slices.Compact(slices.Sorted(slices.Values(slices.Concat(marked, elsewhere)))); !slices.Equal(shown, open) {
 		t.Errorf("the journal's open bugs are\n%v, and tests are expected to fail for\n%v", open, shown)

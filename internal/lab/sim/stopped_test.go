@@ -26,7 +26,14 @@ func receiptInTime(w *World, t *testing.T, s *Stream) error {
 	return nil
 }
 
-// This is a limit: to the survivors, the twelve might be only cut off, and signing with liars.
+func TestASectionGoesOnThatHasLostTwelveOfTwentyFive(t *testing.T) {
+	t.Parallel()
+	w, s := losses["twelve gone"](t)
+	w.Run(5 * time.Minute)
+	knownbug.Expect(t, "KN11", "no receipt has come", receiptInTime(w, t, s))
+}
+
+// To the survivors, the twelve might be only cut off, and signing with liars.
 func TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder(t *testing.T) {
 	t.Parallel()
 	attempt(t, "without one", func(t *testing.T) {

@@ -71,8 +71,8 @@ func TestDarkSectionsHideNoDestinationBehindAHostileLeader(t *testing.T) {
 }
 
 func TestAnyNumberOfDarkSectionsHideNoDestination(t *testing.T) {
-	if !*long {
-		t.Skip("it needs 1,600 nodes: run it with -long")
+	if testing.Short() {
+		t.Skip("it needs 1,600 nodes")
 	}
 	t.Parallel()
 	took := newRealNetwork(t, 6, 1).besideDarkSections(56, 0)

@@ -1,0 +1,135 @@
+package openbugs
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+)
+
+var (
+	atOnce  = flag.Int("scripts", 0, "run the scripts of the open bugs, so many at once")
+	control = flag.Bool("control", false, "leave each script's trigger out, and demand that the product is right")
+)
+
+const (
+	// Real processes do not meet a bug on every run, so a script runs again until its bug shows.
+	attempts    = 12
+	attemptTime = 7 * time.Minute
+	// No attempt starts after this time, which bounds the wait for a bug that has gone.
+	patience = 20 * time.Minute
+)
+
+// A script is named after its bug. Its verdict must match the symptom.
+type script struct{ bugID, symptom string }
+
+// The slowest come first.
+var scripts = []script{
+	{bugID: "HO13", symptom: `none reports a fork|neither checkpoint nor rescue`},
+	{bugID: "HG41", symptom: `two orders leave the section stopped`},
+	{bugID: "LO27", symptom: `Bob reads 1 of 2 messages`},
+	{bugID: "HG33", symptom: `holds all the tickets`},
+	{bugID: "HG1", symptom: `one that was away says: .*expired`},
+	{bugID: "HG11", symptom: `an accepted message has not arrived`},
+	{bugID: "HG40", symptom: `needs a ticket`},
+	{bugID: "HG3", symptom: `make no order`},
+	{bugID: "HG2", symptom: `8 of 16 pairs of sections get no receipts`},
+	{bugID: "HG10", symptom: `the gateway answers 202, while send gets receipts`},
+	{bugID: "HG5", symptom: `[1-4] of 4 have no room`},
+	{bugID: "HG9", symptom: `a drain exits with 6`},
+	{bugID: "HG7", symptom: `has not printed a message`},
+	{bugID: "HG8", symptom: `the mailbox holds [1-9]`},
+	{bugID: "HG19", symptom: `idle TypeScript client gets no receipt`},
+	{bugID: "HG39", symptom: `mailbox exits with 1`},
+	{bugID: "HG4", symptom: `an empty mailbox gets 202`},
+	{bugID: "HG20", symptom: `late|IncompleteError`},
+	{bugID: "WA20", symptom: `a dry run exits with 0`},
+	{bugID: "HG32", symptom: `has left 3 of 5 members`},
+	{bugID: "HG13", symptom: `--allow exits with [1-9]`},
+	{bugID: "HG23", symptom: `send --confirm exits with 3`},
+	{bugID: "HG26", symptom: `[0-3] of 4 files have receipts`},
+	{bugID: "HG6", symptom: `no receipt in 45 s`},
+	{bugID: "HG18", symptom: `, \d of 10 nodes are ready`},
+	{bugID: "WA25", symptom: `other members have no room`},
+	{bugID: "WA30", symptom: `send exits with 3`},
+	{bugID: "HG38", symptom: `next post has 202`},
+	{bugID: "KN14", symptom: `does not answer status`},
+	{bugID: "KN13", symptom: `half a line is delivered`},
+	{bugID: "HG17", symptom: `ended with -13`},
+	{bugID: "HG16", symptom: `leaves the node down`},
+	{bugID: "HG15", symptom: `exits with 2`},
+}
+
+func TestOpenBugs(t *testing.T) {
+	if *atOnce == 0 {
+		t.Skip("`make open-bugs` runs this, as a stage of `make test`")
+	}
+	program := filepath.Join(t.TempDir(), "lanternet")
+	build := exec.Command("go", "build", "-o", program, "../../../cmd/lanternet")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	// t.Parallel would start the scripts in any order.
+	var running sync.WaitGroup
+	slots := make(chan struct{}, *atOnce)
+	for _, s := range scripts {
+		slots <- struct{}{}
+		running.Go(func() {
+			t.Run(s.bugID, func(t *testing.T) { s.check(t, program) })
+			<-slots
+		})
+	}
+	running.Wait()
+}
+
+func (s script) check(t *testing.T, program string) {
+	if *control {
+		if err := s.run(t, program, "--control"); err != nil {
+			t.Error(err)
+		}
+		return
+	}
+	symptom, began := regexp.MustCompile(s.symptom), time.Now()
+	var failure error
+	for attempt := 1; attempt <= attempts && time.Since(began) < patience; attempt++ {
+		failure = s.run(t, program)
+		if failure != nil && symptom.MatchString(failure.Error()) {
+			break
+		}
+		t.Logf("attempt %d has not shown %s: %v", attempt, s.bugID, failure)
+	}
+	knownbug.Expect(t, s.bugID, s.symptom, failure)
+}
+
+// run runs the script in namespaces of its own, and returns what the script found wrong.
+func (s script) run(t *testing.T, args ...string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), attemptTime)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc",
+		"python3", "-B", filepath.Join("scripts", strings.ToLower(s.bugID)+".py"))
+	cmd.Args = append(cmd.Args, args...)
+	cmd.Env = append(os.Environ(), "PATH="+os.Getenv("PATH")+":/usr/sbin") // for tc
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	output, err := cmd.CombinedOutput()
+	t.Logf("%s", output)
+	if err != nil {
+		return fmt.Errorf("the script has no verdict: %w", err)
+	}
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	if verdict := lines[len(lines)-1]; verdict != "RIGHT" {
+		return errors.New(verdict)
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+"""A sender with state waits for two answers while the only anchor is down. In the control another node is down."""
+
+import json
+from pathlib import Path
+
+from rig import CONTROL, PROGRAM, drain, found, hosts, identity, local, run, start
+
+
+def ask() -> int:
+    args = ["send", "bob", "price?", "--confirm", "--await-reply", "--timeout", "30s"]
+    asker = local.spawn(Path("asker.log"), PROGRAM, *args)
+    letter = json.loads(local.must("recv", "bob", "--count", "1", "--json", "--timeout", "60s"))
+    local.must("send", "me", "seventeen", "--as", "bob", "--answers", letter["id"])
+    code = asker.wait()
+    assert len(drain("me")) == 2, "the answers have not come"
+    return code
+
+
+def show() -> str | None:
+    nodes = hosts(4)
+    found(nodes, "--slots 0", [0])
+    start(nodes)
+    identity("bob")
+    identity("me")
+    assert ask() == 0
+    nodes[3 if CONTROL else 0].kill()
+    code = ask()
+    return f"both answers are in the mailbox, and send exits with {code}" if code else None
+
+
+run(show)

@@ -1,0 +1,86 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+)
+
+// The holder is cut off, and the others see just what they would after a power cut beside one dead member.
+func TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	r := restoringIn(restoringNetwork(t, 1, 7), 4, 1)
+	r.snapshot()
+	r.receiptWithoutTheAbsent()
+	r.cut = r.holders
+	r.comeBack(true)
+	r.run(5 * time.Second)
+	count := r.emptyMailbox()
+	wrong := knownbug.If(count >= 5, "%d members of 7 say that the mailbox is empty, which completes a drain", count)
+	knownbug.Expect(t, "KN7", "completes a drain", wrong)
+}
+
+func TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s := w.writer(0)
+	all := s.write(300, 10)
+	w.must("the messages", w.try(all))
+	_, err := w.recount(w.nodes[0], all[0], chain.Known{})
+	knownbug.Expect(t, "KN10", "this node cannot tell", err)
+}
+
+// It has the same disk as at its first start, and nobody has reason to call it.
+func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	attained := l.attained
+	l.grow()
+	l.run(2 * time.Minute)
+	l.founder.store, l.attained = l.backup, attained
+	l.restart(core.Config{})
+	knownbug.Expect(t, "KN9", "a network of its own", l.servesAlone())
+}
+
+// The source changes its key twice without certifying the mail again, and then loses its quorum.
+func TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 2, shortKeys)
+	w.run(15 * time.Second)
+	source, destination, s := w.nodes[:seats], w.nodes[3*seats:], w.writer(0)
+	w.pass = losing[*peer.Certified]
+	id := w.call(source[0], call.Send{Messages: s.write(3, 1)})
+	if w.run(5 * time.Second); !w.promised(id) {
+		t.Fatal("it was not accepted")
+	}
+	w.renewWithoutRounds(source[0])
+	w.renewWithoutRounds(source[0])
+	stop(source[2:])
+	w.run(w.Params.Lifetime + time.Minute)
+	w.pass = nil
+	w.run(30 * time.Second)
+	stranded := knownbug.If(w.recordedAt(destination, &s) < 3, "the accepted mail has not arrived")
+	knownbug.Expect(t, "KN5", "has not arrived", stranded)
+}
+
+func TestALoadedSectionAcceptsMailForASectionThatIsDown(t *testing.T) {
+	t.Parallel()
+	accepts := func(lag time.Duration) bool {
+		w := newNetwork(t, 2).warm()
+		source, s := w.nodes[:seats], w.writer(0)
+		w.down(3)
+		w.runStrained(lag, 5*time.Second, source...)
+		id := w.call(source[0], call.Send{Messages: s.write(1, 1)})
+		w.runStrained(lag, 15*time.Second, source...)
+		return w.promised(id)
+	}
+	if !accepts(0) {
+		t.Fatal("a calm section does not accept it either")
+	}
+	knownbug.Expect(t, "AC1", "not accepted", knownbug.If(!accepts(justLoaded), "it is not accepted within 15 s"))
+}
