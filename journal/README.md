@@ -27,6 +27,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [First contact, and what the anchors and a client's own section are trusted for](first-contact.md)
 - [Succession of the network file](succession.md)
 - [Receipts that last](stamps.md)
+- [Mirrors of a sole anchor's stamps](stamp-mirrors.md)
 
 ## Sections
 

@@ -100,12 +100,18 @@ func describeLog(network *chain.Network, reports stamplog.Reports, anchor chain.
 	switch uncopied := reports.Uncopied(r); {
 	case r.Revision != terms.Number:
 		log.State = fmt.Sprintf("has revision %d, and this network file has %d", r.Revision, terms.Number)
-	case r.Closing:
+	case r.State == call.LogRestoring:
+		log.State = "waits for the members of its section, which have copies of its log"
+	case r.State == call.LogClosing:
 		log.State = "waits for the new anchors to stamp its log"
+	case r.State == call.LogUnmirrored:
+		log.State = "has yet to exchange logs with the members of its section"
 	case log.Former:
 		log.State, log.Done = "is no longer an anchor", true
 	case uncopied > 0:
 		log.State = "has yet to copy " + count(uncopied, "log")
+	case r.State == call.LogAwaitingClosed:
+		log.State = "waits for the former anchors to hand over their last stamps"
 	default:
 		const text = "has logged %s, and holds all that are sealed"
 		log.State, log.Done = fmt.Sprintf(text, count(int(log.Stamps), "stamp")), true
@@ -175,7 +181,10 @@ func describeSeals(w io.Writer, heads []chain.LogHead) {
 	if len(heads) == 0 {
 		fmt.Fprintln(w, "  it seals no stamps of receipts")
 	}
-	for _, head := range heads {
+	for i, head := range heads {
+		if slices.Contains(heads[:i], head) {
+			continue
+		}
 		fmt.Fprintf(w, "  it seals a log of %s, with the head %v\n", count(int(head.Size), "stamp"), head.Root)
 	}
 }

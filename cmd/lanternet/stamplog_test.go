@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/stamplog"
 )
 
@@ -19,5 +21,34 @@ func TestNetworkStampsNamesAnOldNetworkFile(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("an anchor at revision %d gives %v, want %q", revision, err, want)
 		}
+	}
+}
+
+func TestNetworkStampsWaitsForWhatAnAnchorNeedsOrCanGet(t *testing.T) {
+	network := chaintest.New(chaintest.Config{}).Network
+	terms, heads := network.Latest(), []chain.LogHead{{Size: 2}}
+	for name, reports := range map[string]stamplog.Reports{
+		"done":       {{Held: heads}, {Held: heads}},
+		"needed":     {{Lacking: heads}},
+		"to be had":  {{}, {Held: heads}},
+		"closing":    {{State: call.LogClosing}},
+		"restoring":  {{State: call.LogRestoring}},
+		"unclosed":   {{State: call.LogAwaitingClosed}},
+		"unmirrored": {{State: call.LogUnmirrored}},
+	} {
+		reports[0].Revision, reports[0].Anchor.Key = terms.Number, terms.Anchors[0].Signer
+		if log := describeLog(network, reports, terms.Anchors[0]); log.Done != (name == "done") {
+			t.Errorf("%s: %+v", name, log)
+		}
+	}
+}
+
+func TestALogThatIsBeingRestoredIsSealedButDoesNotCount(t *testing.T) {
+	b := chaintest.New(chaintest.Config{})
+	b.Revise(func(t *chain.Terms) { t.Anchors, t.Threshold = t.Anchors[:1], 1 })
+	reports := stamplog.Reports{{Revision: 2, State: call.LogRestoring, Head: chain.LogHead{Size: 2}}}
+	reports[0].Anchor.Key = b.Network.Latest().Anchors[0].Signer
+	if heads, short := reports.Heads(b.Network, b.Now); len(heads) != 1 || short != 1 {
+		t.Errorf("it seals %v, and is %d short", heads, short)
 	}
 }

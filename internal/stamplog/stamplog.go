@@ -80,24 +80,27 @@ func Decode(n *chain.Network, encoded []byte) (reports Reports, err error) {
 // Heads returns what the next revision is to seal, and how many more anchors must report before that is every stamp.
 // A threshold of anchors has logged each stamp, so fewer than a threshold may be missing.
 // A report from before the latest revision is missing too, since it lacks all that was logged under that revision.
+// Equal heads are all listed, which shows how many anchors are covered if another head is lost.
 func (rs Reports) Heads(n *chain.Network, now time.Time) (heads []chain.LogHead, short int) {
 	terms, missing := n.Latest(), 0
 	for _, anchor := range terms.Anchors {
-		switch r := rs.Of(anchor); {
-		case r == nil || r.Revision < terms.Number || !stamp.Plausible(n, terms, r.Head, now):
+		r := rs.Of(anchor)
+		sound := r != nil && r.Revision >= terms.Number && stamp.Plausible(n, terms, r.Head, now)
+		if !sound || r.State == call.LogRestoring {
 			missing++
-		case r.Head.Size > 0 && !slices.Contains(heads, r.Head):
+		}
+		if sound && r.Head.Size > 0 {
 			heads = append(heads, r.Head)
 		}
 	}
 	return heads, max(missing-terms.Threshold+1, 0)
 }
 
-// Uncopied counts the logs that an anchor lacks, of all that any anchor knows of.
+// Uncopied counts the logs that an anchor lacks, and either needs or can get from another.
 func (rs Reports) Uncopied(by *call.LogReport) int {
 	lacking := map[chain.LogHead]bool{}
 	for _, r := range rs {
-		for _, head := range slices.Concat(r.Held, r.Lacking) {
+		for _, head := range slices.Concat(r.Held, by.Lacking) {
 			if !slices.Contains(by.Held, head) {
 				lacking[head] = true
 			}

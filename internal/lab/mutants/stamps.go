@@ -19,5 +19,13 @@ func stampMutants() []mutant {
 		"stamps: an anchor trusts its disk", "internal/protocol/stamp/stamp.go",
 		"s.recovery.begin()", "",
 		inPackage("protocol/stamp", "TestSealsOutlastEveryAnchor"), "has no seal",
+	}, {
+		"stamps: a sole anchor takes nothing back", "internal/protocol/stamp/primary.go",
+		"for i, stamp := range s.Stamps {", "for i, stamp := range s.Stamps[:0] {",
+		inPackage("protocol/stamp", "TestAStampWaitsForAnHonestMirror"), "has no seal",
+	}, {
+		"stamps: one is handed out before it is mirrored", "internal/protocol/stamp/notary.go",
+		"r.threshold > 1 ||", "r.threshold > 0 ||",
+		inPackage("protocol/stamp", "TestAStampWaitsForAnHonestMirror"), "with one mirror of three",
 	}}
 }

@@ -38,14 +38,26 @@ type Sealing struct {
 // StampLog asks an anchor about its logs. The event is LogReport or Refused.
 type StampLog struct{}
 
+// LogState is what an anchor waits for, other than copies.
+type LogState int
+
+// The states of a log.
+const (
+	LogSettled        LogState = iota
+	LogClosing                 // the anchors have changed, and have yet to stamp its head
+	LogRestoring               // too few mirrors have answered since a sole anchor started, so the log may lack stamps
+	LogAwaitingClosed          // too few of the former anchors have closed their logs, and they still can
+	LogUnmirrored              // a sole anchor and its mirrors have yet to copy each other's logs
+)
+
 // LogReport is an anchor's signed word on its logs.
 type LogReport struct {
 	Time     time.Time
 	Revision uint64        // the number of its latest
 	Head     chain.LogHead // of its own log
-	// Closing says that the anchors have changed, and have yet to stamp that head.
-	Closing bool
-	// Held are the sealed and closed logs of which it has a whole copy, and Lacking the rest.
+	State    LogState
+	// Held are the sealed and closed logs of which it has a whole copy.
+	// Lacking are those of the rest whose stamps may be in no other log.
 	Held, Lacking []chain.LogHead
 	Anchor        chain.Endorsement
 }
@@ -54,7 +66,7 @@ func (r *LogReport) codeSigned(c *wire.Coder) {
 	c.Time(&r.Time)
 	c.Uint(&r.Revision)
 	r.Head.Code(c)
-	c.Bool(&r.Closing)
+	wire.Small(c, &r.State, LogUnmirrored)
 	wire.List(c, &r.Held, math.MaxUint16)
 	wire.List(c, &r.Lacking, math.MaxUint16)
 }

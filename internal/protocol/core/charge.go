@@ -88,7 +88,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 	switch m.(type) {
 	case *peer.Ask, *peer.AskHistory, *peer.Moved:
 		b.work += questionWork + reading
-	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged:
+	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged, *peer.Mirrored:
 		b.work += sealWork
 	case *peer.AskCosign, *peer.LogPage, *peer.AskClosedLogs:
 		b.work += questionWork

@@ -22,6 +22,10 @@ func (s ownSection) Leader() chain.Contact { return s.leaders.Leader() }
 
 func (s ownSection) RivalRevisions() []chain.Revision { return s.atlas.RivalRevisions() }
 
+func (s ownSection) Members() []chain.Node { return s.atlas.Own().Members }
+
+func (s ownSection) Seated() bool { return s.atlas.Seated() }
+
 func (s ownSection) Lists(node quorum.PublicKey) bool {
 	_, listed := s.atlas.Own().Find(node)
 	return listed

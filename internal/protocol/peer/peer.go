@@ -82,6 +82,8 @@ var kinds = []Message{
 	&BusyVote{}, &Busy{},
 	// Rescues, and planned restarts.
 	&Ordered{}, &Petition{}, &Stopping{},
+	// Mirrors of a sole anchor's log of stamps.
+	&LogSegment{}, &Mirrored{}, &MirrorChecked{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

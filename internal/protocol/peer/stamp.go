@@ -13,6 +13,8 @@ const (
 	LogFanout = 255
 	// MaxClosedLogs has room for a thousand changes among four anchors.
 	MaxClosedLogs = 4096
+	// MaxReturned bounds the signatures that one Mirrored makes an anchor check.
+	MaxReturned = 32
 )
 
 // AskStamp asks the section's leader, or an anchor, to have the root of a batch stamped.
@@ -180,4 +182,49 @@ type Logged struct {
 func (m *Logged) Code(c *wire.Coder) {
 	m.After.Code(c)
 	wire.List(c, &m.Stamps, LogFanout)
+}
+
+// LogSegment is the stamps that take the log of a network's only anchor from one head to another.
+// One without stamps has no signature, and only asks a mirror for its Mirrored.
+type LogSegment struct {
+	After, Head chain.LogHead
+	Stamps      []LoggedID
+	Signature   quorum.Signature // the anchor's, of the rest
+}
+
+// Code implements the canonical encoding.
+func (m *LogSegment) Code(c *wire.Coder) {
+	m.After.Code(c)
+	m.Head.Code(c)
+	wire.List(c, &m.Stamps, LogFanout)
+	m.Signature.Code(c)
+}
+
+// Mirrored tells an anchor that a mirror has synced its log up to a head.
+type Mirrored struct {
+	Head     chain.LogHead
+	Archived uint64       // how many sealed and closed logs the mirror holds
+	Returned []LogSegment // the last ones before Head, if the anchor has lost its log
+}
+
+// Code implements the canonical encoding.
+func (m *Mirrored) Code(c *wire.Coder) {
+	m.Head.Code(c)
+	c.Uint(&m.Archived)
+	wire.List(c, &m.Returned, MaxReturned)
+}
+
+// MirrorChecked answers a Mirrored that returns segments, has a head unknown to the anchor, or is a former mirror's.
+type MirrorChecked struct {
+	Head  chain.LogHead
+	Known bool // the anchor's log starts with that head
+	// Relieved says that the present mirrors hold all that this former one does.
+	Relieved bool
+}
+
+// Code implements the canonical encoding.
+func (m *MirrorChecked) Code(c *wire.Coder) {
+	m.Head.Code(c)
+	c.Bool(&m.Known)
+	c.Bool(&m.Relieved)
 }

@@ -16,7 +16,7 @@ import (
 // at most 40 whose times overlap any one, even if another anchor's dates are as wild as they may be.
 const maxSearch = 128
 
-// archive is an anchor's copy of every log that a revision has sealed, or that its owner has closed.
+// archive is an anchor's or a mirror's copy of every log that a revision has sealed, or that its owner has closed.
 // A page is stored only after all the pages below it, so whoever has a page has its whole subtree.
 type archive struct {
 	env     *env.Env
@@ -51,31 +51,47 @@ func (a *archive) holds(head chain.LogHead) bool {
 	return found
 }
 
-// wanted returns the heads of all the logs that the archive should hold.
-func (a *archive) wanted() (heads []chain.LogHead) {
+func (a *archive) sealed() (heads []chain.LogHead) {
 	for _, r := range a.env.Net.Revisions() {
 		heads = append(heads, r.Logs...)
 	}
+	return heads
+}
+
+// wanted returns the heads of all the logs that the archive should hold.
+func (a *archive) wanted() []chain.LogHead {
+	heads := a.sealed()
 	for _, closed := range closedLogs(a.env) {
 		heads = append(heads, closed.Head)
 	}
 	return heads
 }
 
-// sync asks all the present and the former anchors for the next page of each copy that has stalled.
-func (a *archive) sync() {
-	if !inOffice(a.env) {
-		return
+// serves reports whether the node can give others a log, from the archive or from its own.
+func (a *archive) serves(head chain.LogHead) bool { return a.holds(head) || a.own.startsWith(head) }
+
+// held returns the logs that the node serves, and that the others should have too.
+// Nodes may differ in which closed logs they keep of an owner who has reached maxClosings, so those are left out.
+func (a *archive) held() []chain.LogHead {
+	heads, all := a.sealed(), closedLogs(a.env)
+	for _, closed := range all {
+		if len(closings(all, closed.Revision, closed.Owner.Key)) < maxClosings {
+			heads = append(heads, closed.Head)
+		}
 	}
+	return slices.DeleteFunc(heads, func(head chain.LogHead) bool { return !a.serves(head) })
+}
+
+// sync asks some nodes for the next page of each copy that has stalled.
+func (a *archive) sync(sources []chain.Contact) {
 	for _, head := range a.wanted() {
 		if !a.holds(head) && !slices.ContainsFunc(a.copies, func(c *copying) bool { return c.head == head }) {
 			a.copies = append(a.copies, &copying{head: head, wanted: peer.Subtree{LogHead: head}})
 		}
 	}
-	sources := slices.Concat(a.env.Net.Latest().Anchors, a.env.Net.DepartedAnchors())
 	for _, c := range a.copies {
 		for i := 0; i < len(sources) && !c.moved; i++ {
-			a.env.Send(sources[i].Contact, &peer.AskLogPage{Subtree: c.wanted})
+			a.env.Send(sources[i], &peer.AskLogPage{Subtree: c.wanted})
 		}
 		c.moved = false
 	}

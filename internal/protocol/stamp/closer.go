@@ -15,19 +15,22 @@ import (
 // closedPerAnswer keeps the checks of one answer within a frame's share of work.
 const closedPerAnswer = 4
 
+// maxClosings bounds the closed logs of one anchor and change. An anchor closes again after the loss of its disk.
+const maxClosings = 8
+
 // closer saves the stamps that are made between the drafting of a revision that changes the anchors and its arrival.
 // No revision can seal those in time. So each of the former anchors has the new ones stamp the head of its log,
 // while its own word still counts. The new anchors pass such closed logs among themselves, and to their successors.
 type closer struct {
-	env     *env.Env
-	own     ownLog
-	uplink  *uplink
-	waiting bool // for a stamp of the head
+	env      *env.Env
+	own      ownLog
+	uplink   *uplink
+	waiting  bool  // for a stamp of the head
+	reopened int64 // the reopenRecord at the last try
 }
 
-// closedName allows one closed log for each anchor and change.
-func closedName(n *chain.Network, revision uint64, owner quorum.PublicKey) quorum.Hash {
-	return n.Digest("closed-log-name", wire.Func(func(c *wire.Coder) { c.Uint(&revision) }), &owner)
+func closedName(n *chain.Network, m *peer.ClosedLog) quorum.Hash {
+	return n.Digest("closed-log-name", wire.Func(func(c *wire.Coder) { c.Uint(&m.Revision) }), &m.Owner.Key, &m.Head)
 }
 
 func closedDigest(n *chain.Network, m *peer.ClosedLog) quorum.Hash {
@@ -44,6 +47,14 @@ func closedLogs(e *env.Env) (all []*peer.ClosedLog) {
 	return all
 }
 
+func allTerms(n *chain.Network) []*chain.Terms {
+	all, later := []*chain.Terms{&n.First}, n.Revisions()
+	for i := range later {
+		all = append(all, &later[i].Terms)
+	}
+	return all
+}
+
 // beforeChanges returns each revision whose successor has other anchors.
 func beforeChanges(n *chain.Network) (all []*chain.Terms) {
 	last, later := &n.First, n.Revisions()
@@ -56,14 +67,26 @@ func beforeChanges(n *chain.Network) (all []*chain.Terms) {
 	return all
 }
 
-func (c *closer) key(revision uint64, owner quorum.PublicKey) []byte {
-	name := closedName(c.env.Net, revision, owner)
-	return recordKey(closedRecord, name[:])
+// closings returns the heads at which an anchor has closed its log after a revision.
+func closings(all []*peer.ClosedLog, revision uint64, owner quorum.PublicKey) (heads []chain.LogHead) {
+	for _, closed := range all {
+		if closed.Revision == revision && closed.Owner.Key == owner {
+			heads = append(heads, closed.Head)
+		}
+	}
+	return heads
 }
 
-func (c *closer) has(revision uint64, owner quorum.PublicKey) bool {
-	_, found := c.env.Store.Get(c.key(revision, owner))
-	return found
+func (c *closer) keep(m *peer.ClosedLog) {
+	name := closedName(c.env.Net, m)
+	c.env.Store.Put(recordKey(closedRecord, name[:]), wire.Encode(m))
+}
+
+// done reports whether this anchor has closed its present log after a revision, or may close no more.
+func (c *closer) done(revision uint64) bool {
+	heads := closings(closedLogs(c.env), revision, c.env.Anchor.Public())
+	whole := func(h chain.LogHead) bool { return h.Size >= c.own.number(reopenRecord) && c.own.startsWith(h) }
+	return len(heads) >= maxClosings || slices.ContainsFunc(heads, whole)
 }
 
 // due returns the revisions for which this anchor has yet to close its log, and still can.
@@ -73,13 +96,16 @@ func (c *closer) due() []*chain.Terms {
 		return nil
 	}
 	return slices.DeleteFunc(beforeChanges(n), func(t *chain.Terms) bool {
-		return !t.Signers().Has(self) || !c.env.Now.Before(n.Ends(t.ID(n))) || c.has(t.Number, self)
+		return !t.Signers().Has(self) || !c.env.Now.Before(n.Ends(t.ID(n))) || c.done(t.Number)
 	})
 }
 
 func (c *closer) close() {
 	due := c.due()
-	if len(due) == 0 || c.waiting {
+	reopened := c.own.number(reopenRecord)
+	refilling := reopened != c.reopened // so one long recovery does not use up the closings
+	c.reopened = reopened
+	if len(due) == 0 || c.waiting || refilling {
 		return
 	}
 	c.waiting = true
@@ -89,7 +115,7 @@ func (c *closer) close() {
 		for i := 0; i < len(due) && stamp != nil; i++ {
 			closed := &peer.ClosedLog{Revision: due[i].Number, Head: head, Stamp: stamp.Stamp}
 			closed.Owner = endorse(c.env, closedDigest(c.env.Net, closed))
-			c.env.Store.Put(c.key(closed.Revision, closed.Owner.Key), wire.Encode(closed))
+			c.keep(closed)
 			for _, anchor := range c.env.Net.Latest().Anchors {
 				c.env.Promise(anchor.Contact, closed)
 			}
@@ -97,28 +123,23 @@ func (c *closer) close() {
 	})
 }
 
-// poll asks one other anchor for the closed logs that this one lacks.
-func (c *closer) poll() {
+// ask asks a node for the closed logs that this one lacks.
+func (c *closer) ask(source chain.Contact) {
 	n := c.env.Net
-	former := n.FormerAnchors()
-	if former == nil || !inOffice(c.env) {
+	if n.FormerAnchors() == nil {
 		return
-	}
-	sources := n.Latest().Anchors
-	if _, counts := n.InForce(c.env.Now, former.ID(n)); counts {
-		sources = slices.Concat(sources, n.DepartedAnchors())
 	}
 	ask := new(peer.AskClosedLogs)
 	for _, closed := range closedLogs(c.env) {
-		ask.Known = append(ask.Known, closedName(n, closed.Revision, closed.Owner.Key))
+		ask.Known = append(ask.Known, closedName(n, closed))
 	}
 	ask.Known = ask.Known[:min(len(ask.Known), peer.MaxClosedLogs)]
-	c.env.Send(sources[c.env.Rand.IntN(len(sources))].Contact, ask)
+	c.env.Send(source, ask)
 }
 
 func (c *closer) serve(to chain.Contact, m *peer.AskClosedLogs) {
 	news := slices.DeleteFunc(closedLogs(c.env), func(closed *peer.ClosedLog) bool {
-		return slices.Contains(m.Known, closedName(c.env.Net, closed.Revision, closed.Owner.Key))
+		return slices.Contains(m.Known, closedName(c.env.Net, closed))
 	})
 	for _, i := range c.env.Rand.Perm(len(news))[:min(len(news), closedPerAnswer)] {
 		c.env.Promise(to, news[i])
@@ -129,14 +150,18 @@ func (c *closer) serve(to chain.Contact, m *peer.AskClosedLogs) {
 func (c *closer) take(m *peer.ClosedLog) bool {
 	changes := beforeChanges(c.env.Net)
 	i := slices.IndexFunc(changes, func(t *chain.Terms) bool { return t.Number == m.Revision })
-	if i < 0 || c.has(m.Revision, m.Owner.Key) {
+	heads := closings(closedLogs(c.env), m.Revision, m.Owner.Key)
+	// An anchor that has lost its disk may close once too often before it gets the others back.
+	own := c.env.Anchor != nil && m.Owner.Key == c.env.Anchor.Public()
+	full := len(heads) >= maxClosings && !own
+	if i < 0 || full || slices.Contains(heads, m.Head) {
 		return false
 	}
 	if err := c.check(changes[i], m); err != nil {
 		c.env.Reject("closed log", err)
 		return false
 	}
-	c.env.Store.Put(c.key(m.Revision, m.Owner.Key), wire.Encode(m))
+	c.keep(m)
 	return true
 }
 

@@ -139,6 +139,58 @@ func TestAReceiptStaysProofThroughAnyHistory(t *testing.T) {
 	}
 }
 
+// Each revision may change the number of anchors, and a store is lost while it is signed, or in its overlap.
+func TestAReceiptStaysProofWheneverAStoreIsLost(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := &history{world: newWorld(t), random: rand.New(rand.NewPCG(seed, 0))}
+			h.key = h.Genesis()
+			h.newSection()
+			for range 6 {
+				h.reviseLosingStores()
+				h.wantCopied()
+				h.audit(h.Network)
+			}
+		})
+	}
+}
+
+func (h *history) mayLoseStore(nodes []*node) {
+	if h.random.IntN(2) == 0 {
+		h.restart(nodes[h.random.IntN(len(nodes))], kv.NewMemory())
+	}
+}
+
+func (h *history) reviseLosingStores() {
+	old := h.anchors()
+	if len(old) > 1 {
+		h.unequalLogs()
+	}
+	h.makeReceipt()
+	draft := []func(*chain.Terms){sealing(old...), overlap}
+	kind := h.random.IntN(3)
+	if kind > 0 {
+		draft = append(draft, []func(*chain.Terms){h.oneAnchor, h.fourAnchors}[kind-1])
+	}
+	h.mayLoseStore(old)
+	h.mayLoseStore(h.section)
+	h.makeReceipt()
+	h.Revise(draft...)
+	h.mayLoseStore(old)
+	h.publish()
+	h.makeReceipt()
+	h.mayLoseStore(old)
+	h.run(time.Minute)
+	h.wantCopied()
+	if kind > 0 {
+		stop(old...)
+	}
+	h.mayLoseStore(h.anchors())
+	h.Advance(8 * 24 * time.Hour)
+	h.run(2 * time.Minute)
+}
+
 func TestAReceiptOutlastsARivalThatNamedOtherAnchors(t *testing.T) {
 	h := &history{world: newWorld(t)}
 	h.key = h.Genesis()

@@ -21,6 +21,9 @@ const (
 	progressRecord = 'r' // the recovery from each other anchor, by its key
 	pageRecord     = 'p' // the pages of sealed and closed logs, by root and size
 	closedRecord   = 'c' // closed logs, by name
+	reopenRecord   = 'o' // the size of the anchor's own log when it last recovered a stamp from before its closing
+	mirrorRecord   = 'm' // the state of the mirror of each sole anchor's log, by its key
+	segmentRecord  = 's' // those mirrors' segments, by key and order of arrival
 )
 
 func recordKey(kind byte, parts ...[]byte) []byte {
@@ -59,8 +62,10 @@ func hashPage(n *chain.Network, page *peer.LogPage) (quorum.Hash, []chain.Path) 
 // ownLog is the append-only log of the stamps that this anchor has confirmed.
 type ownLog struct{ env *env.Env }
 
-func (l ownLog) size() int64 {
-	value, found := l.env.Store.Get(recordKey(sizeRecord))
+func (l ownLog) size() int64 { return l.number(sizeRecord) }
+
+func (l ownLog) number(kind byte) int64 {
+	value, found := l.env.Store.Get(recordKey(kind))
 	if !found {
 		return 0
 	}
@@ -78,8 +83,13 @@ func (l ownLog) append(id quorum.Hash, at time.Time) {
 	}
 }
 
-func (l ownLog) head() chain.LogHead {
-	size := l.size()
+func (l ownLog) head() chain.LogHead { return l.headAt(l.size()) }
+
+func (l ownLog) startsWith(head chain.LogHead) bool {
+	return head.Size <= l.size() && l.headAt(head.Size) == head
+}
+
+func (l ownLog) headAt(size int64) chain.LogHead {
 	if size == 0 {
 		return chain.LogHead{}
 	}

@@ -1,6 +1,8 @@
 package stamp
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,9 +24,11 @@ const (
 
 // notary is an anchor's part in making stamps. It leads a round for each batch of its own, and signs in the others'.
 // A round first gathers a threshold of cosignatures, and then has a threshold of anchors log the stamp.
+// A sole anchor also waits for its mirrors: before its first round, and at the end of each.
 type notary struct {
 	env     *env.Env
 	own     ownLog
+	primary *primary
 	batcher batcher
 	rounds  map[quorum.Hash]*round
 	// entries keeps each anchor from making the log grow at over twice its honest rate.
@@ -34,14 +38,16 @@ type notary struct {
 type round struct {
 	stamp     chain.LoggedStamp
 	threshold int
+	size      int64 // of a log that has the stamp, or zero until a threshold have logged it
 	then      answer
 	timer     env.Timer
 }
 
 func (r *round) logging() bool { return len(r.stamp.Cosignatures) == r.threshold }
 
-func newNotary(e *env.Env, own ownLog) *notary {
-	n := &notary{env: e, own: own, rounds: map[quorum.Hash]*round{}, entries: map[quorum.PublicKey]pacer{}}
+func newNotary(e *env.Env, own ownLog, primary *primary) *notary {
+	n := &notary{env: e, own: own, primary: primary}
+	n.rounds, n.entries = map[quorum.Hash]*round{}, map[quorum.PublicKey]pacer{}
 	n.batcher = batcher{env: e, interval: n.pace, pass: n.start}
 	return n
 }
@@ -61,7 +67,27 @@ func (n *notary) start(root quorum.Hash, then answer) {
 	r := &round{threshold: n.env.Net.Latest().Threshold, then: then}
 	n.rounds[root] = r
 	n.env.Set(&r.timer, roundTimeout, func() { n.finish(root, nil) })
+	if n.held() {
+		n.primary.poll()
+		return
+	}
 	sendToAnchors(n.env, &peer.AskCosign{Root: root})
+}
+
+// held reports whether rounds wait for the log to be restored.
+func (n *notary) held() bool { return n.env.Net.Latest().Threshold == 1 && n.primary.restoring() }
+
+// resume goes on with the rounds that need wait for the mirrors no longer.
+func (n *notary) resume() {
+	restored := n.primary.finishRestoring()
+	byBytes := func(a, b quorum.Hash) int { return bytes.Compare(a[:], b[:]) }
+	for _, root := range slices.SortedFunc(maps.Keys(n.rounds), byBytes) {
+		if r := n.rounds[root]; r.size > 0 && n.primary.mirrored(r.size, 0) {
+			n.finish(root, &r.stamp)
+		} else if restored {
+			sendToAnchors(n.env, &peer.AskCosign{Root: root})
+		}
+	}
 }
 
 func (n *notary) finish(root quorum.Hash, stamp *chain.LoggedStamp) {
@@ -118,7 +144,13 @@ func (n *notary) logged(from chain.Anchor, m *peer.StampLogged) {
 		return
 	}
 	r.stamp.Logged = append(r.stamp.Logged, chain.Endorsement{Key: from.Signer, Signature: m.Signature})
-	if len(r.stamp.Logged) == r.threshold {
+	if len(r.stamp.Logged) != r.threshold {
+		return
+	}
+	r.size = n.own.size()
+	if r.threshold > 1 || n.primary.mirrored(r.size, 0) {
 		n.finish(m.Root, &r.stamp)
+	} else {
+		n.primary.push()
 	}
 }

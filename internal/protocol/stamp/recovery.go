@@ -43,10 +43,16 @@ func indexKey(l peer.LoggedID) []byte {
 
 // add appends a stamp to the log, unless the index shows it to be there. It reports whether it did.
 func (l ownLog) add(stamp peer.LoggedID) bool {
-	store := l.env.Store
-	if _, found := store.Get(indexKey(stamp)); found {
+	if _, found := l.env.Store.Get(indexKey(stamp)); found {
 		return false
 	}
+	l.put(stamp)
+	return true
+}
+
+// put appends a stamp to the log and its index.
+func (l ownLog) put(stamp peer.LoggedID) {
+	store := l.env.Store
 	store.Put(indexKey(stamp), []byte{1})
 	l.append(stamp.ID, stamp.Time)
 	if l.size()%(peer.LogFanout/2) == 0 {
@@ -56,7 +62,16 @@ func (l ownLog) add(stamp peer.LoggedID) bool {
 			}
 		}
 	}
-	return true
+}
+
+// noteRecovered has the log closed again, if it was closed without the stamp that it has just got back.
+func (l ownLog) noteRecovered(stamp peer.LoggedID) {
+	l.env.Cause.Useful = true
+	for _, closed := range closedLogs(l.env) {
+		if closed.Owner.Key == l.env.Anchor.Public() && !stamp.Time.After(closed.Stamp.Time()) {
+			l.env.Store.Put(recordKey(reopenRecord), ordered(l.size()))
+		}
+	}
 }
 
 // indexed returns a page of the index.
@@ -109,6 +124,13 @@ func (r recovery) ask() (reading bool) {
 	return reading
 }
 
+// sufficient reports whether the anchors that have been read to their ends have every stamp that this one may have lost.
+func (r recovery) sufficient() bool {
+	others := r.others()
+	read := slices.DeleteFunc(r.others(), func(source chain.Anchor) bool { return r.load(source).reading })
+	return len(others) == 0 || enough(r.env.Net.Latest(), len(read))
+}
+
 func (r recovery) serve(to chain.Anchor, m *peer.AskLogged) {
 	r.env.Send(to.Contact, &peer.Logged{After: m.After, Stamps: r.own.indexed(m.After)})
 }
@@ -123,7 +145,7 @@ func (r recovery) take(source chain.Anchor, m *peer.Logged) {
 		p.after = stamp
 		if p.taken < most && r.own.add(stamp) {
 			p.taken++
-			r.env.Cause.Useful = true
+			r.own.noteRecovered(stamp)
 		}
 	}
 	p.reading = len(m.Stamps) == peer.LogFanout && p.taken < most

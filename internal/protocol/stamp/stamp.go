@@ -6,10 +6,12 @@
 //
 // Every anchor appends every stamp to a log of its own, so the anchors need not agree on an order. A revision of
 // the network file seals the heads of those logs, and its anchors copy all that has ever been sealed.
+// Where there is only one anchor, the members of its section mirror its log and those copies.
 package stamp
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -24,6 +26,9 @@ import (
 type Section interface {
 	Leader() chain.Contact
 	Lists(node quorum.PublicKey) bool
+	Members() []chain.Node
+	// Seated reports whether the node is a member, and has caught up.
+	Seated() bool
 	// RivalRevisions are those that the node has refused.
 	RivalRevisions() []chain.Revision
 }
@@ -35,18 +40,25 @@ type Service struct {
 	// member batches the digests of the node's clients, and leader the roots of its fellows.
 	member, leader *uplink
 	seals          *sealFinder
+	archive        *archive
+	closer         *closer
+	mirrors        *mirrors
 	// The rest work only in an anchor.
 	notary   *notary
 	recovery recovery
-	archive  *archive
-	closer   *closer
+	primary  *primary
+	holders  []chain.Contact // the mirrors, present or former, that have reported since the last sync
 
 	revision uint64 // the latest that the archive has been told of
 	syncing  env.Timer
+	reports  reports
 }
 
 // syncEvery is how often an anchor asks again for what its log or its archive lacks.
 const syncEvery = 5 * time.Second
+
+// maxFormerHolders bounds the nodes outside its section that an anchor asks in one sync.
+const maxFormerHolders = 64
 
 var errNoAnchors = fmt.Errorf("%w: too few of the anchors answer", mail.ErrUnavailable)
 
@@ -56,13 +68,19 @@ func New(e *env.Env, section Section) *Service {
 	s.member = newUplink(e, section.Leader)
 	s.leader = newUplink(e, nil)
 	own := ownLog{e}
-	s.notary, s.archive = newNotary(e, own), &archive{env: e, section: section, own: own}
+	s.primary = &primary{env: e, section: section, own: own, synced: map[quorum.PublicKey]*peer.Mirrored{}}
+	s.notary, s.archive = newNotary(e, own, s.primary), &archive{env: e, section: section, own: own}
 	s.closer = &closer{env: e, own: own, uplink: s.leader}
 	s.recovery = recovery{e, own}
 	if inOffice(e) && len(s.recovery.others()) > 0 {
 		s.recovery.begin()
 		e.Set(&s.syncing, 0, s.sync)
 	}
+	if s.replicating() {
+		e.Set(&s.syncing, 0, s.sync)
+	}
+	s.mirrors = &mirrors{env: e, archive: s.archive, closer: s.closer}
+	s.mirrors.remind()
 	s.Changed()
 	return s
 }
@@ -82,26 +100,56 @@ func (s *Service) Receive(from quorum.PublicKey, message peer.Message) {
 		}
 	case *peer.Seal:
 		s.seals.answered(from, m)
+	case *peer.Mirrored:
+		s.mirrored(from, m)
+	case *peer.LogPage:
+		s.archive.takePage(from, m)
 	default:
-		if s.env.Anchor != nil {
-			s.receiveAsAnchor(from, message)
+		sole := s.mirrors.receive(from, message)
+		anchor, present := s.env.Net.Latest().AnchorAt(from)
+		s.receiveAsHolder(chain.Contact{Key: from}, sole || present, message)
+		if present && s.env.Anchor != nil {
+			s.receiveAsAnchor(anchor, message)
 		}
 	}
 }
 
-func (s *Service) receiveAsAnchor(from quorum.PublicKey, message peer.Message) {
-	anchor, present := s.env.Net.Latest().AnchorAt(from)
-	switch m := message.(type) {
-	case *peer.LogPage:
-		s.archive.takePage(from, m)
-	case *peer.ClosedLog:
-		if s.closer.take(m) {
-			s.archive.sync()
-		}
-	}
-	if !present {
+func (s *Service) mirrored(from quorum.PublicKey, m *peer.Mirrored) {
+	if !s.primary.active() {
 		return
 	}
+	holder := chain.Contact{Key: from}
+	if !slices.Contains(s.holders, holder) && (len(s.holders) < maxFormerHolders || s.primary.isMirror(from)) {
+		s.holders = append(s.holders, holder)
+	}
+	restoring := s.primary.restoring()
+	s.primary.take(from, m)
+	s.resume()
+	if restoring && !s.primary.restoring() || !s.syncing.Running() && s.replicating() {
+		s.sync()
+	}
+}
+
+// receiveAsHolder takes the messages by which anchors and mirrors copy each other's archives.
+func (s *Service) receiveAsHolder(from chain.Contact, ofAnchor bool, message peer.Message) {
+	entitled := func() bool { return ofAnchor || s.primary.isMirror(from.Key) && s.primary.active() }
+	switch m := message.(type) {
+	case *peer.ClosedLog:
+		if (ofAnchor || s.env.Anchor != nil) && s.closer.take(m) {
+			s.archive.sync([]chain.Contact{from})
+		}
+	case *peer.AskLogPage:
+		if entitled() {
+			s.archive.servePage(from, m.Subtree)
+		}
+	case *peer.AskClosedLogs:
+		if entitled() {
+			s.closer.serve(from, m)
+		}
+	}
+}
+
+func (s *Service) receiveAsAnchor(anchor chain.Anchor, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.AskCosign:
 		s.notary.cosign(anchor, m)
@@ -115,10 +163,6 @@ func (s *Service) receiveAsAnchor(from quorum.PublicKey, message peer.Message) {
 		s.recovery.serve(anchor, m)
 	case *peer.Logged:
 		s.recovery.take(anchor, m)
-	case *peer.AskLogPage:
-		s.archive.servePage(anchor.Contact, m.Subtree)
-	case *peer.AskClosedLogs:
-		s.closer.serve(anchor.Contact, m)
 	}
 }
 
@@ -158,42 +202,81 @@ func (s *Service) Seal(id call.ID, request call.Seal) {
 	})
 }
 
-// Report serves an operator.
-func (s *Service) Report(id call.ID) {
-	e := s.env
-	if e.Anchor == nil {
-		e.Refuse(id, fmt.Errorf("%w: this node has no anchor's key", mail.ErrUnavailable))
+// Changed tells the service that its section has, or that the network file may have a new revision.
+func (s *Service) Changed() {
+	if s.primary.restoring() {
+		s.resume()
+	}
+	if !s.syncing.Running() && s.replicating() { // It may have stamped while it was the section's only member.
+		s.env.Set(&s.syncing, 0, s.sync)
+	}
+	latest := s.env.Net.Latest().Number
+	if latest == s.revision {
 		return
 	}
-	r := call.LogReport{Time: chain.Millis(e.Now), Revision: e.Net.Latest().Number, Head: s.archive.own.head()}
-	r.Closing = len(s.closer.due()) > 0
-	for _, head := range s.archive.wanted() {
-		if s.archive.holds(head) {
-			r.Held = append(r.Held, head)
-		} else {
-			r.Lacking = append(r.Lacking, head)
-		}
-	}
-	r.Anchor = endorse(e, r.Digest(e.Net))
-	e.ReplySynced(id, r)
-}
-
-// Changed tells the service that the network file may have a new revision.
-func (s *Service) Changed() {
-	if latest := s.env.Net.Latest().Number; s.env.Anchor != nil && latest != s.revision {
-		s.revision = latest
+	s.revision = latest
+	s.mirrors.update()
+	if s.env.Anchor != nil {
 		s.sync()
 	}
 }
 
+// replicating reports whether the node is a sole anchor with something to mirror. A network without stamps pays nothing.
+// An anchor that has lost everything need not ask, since its mirrors report by themselves.
+func (s *Service) replicating() bool {
+	return s.primary.active() && (s.primary.own.size() > 0 || len(s.archive.sealed()) > 0)
+}
+
+// resume goes on with whatever has waited for the mirrors.
+func (s *Service) resume() {
+	s.notary.resume()
+	if !s.primary.restoring() {
+		s.answerReports()
+	}
+}
+
 func (s *Service) sync() {
-	s.closer.close()
-	s.closer.poll()
-	s.archive.sync()
-	recovering := s.recovery.ask()
-	if recovering || s.revision > 1 {
+	if !s.primary.restoring() {
+		s.closer.close()
+	}
+	if inOffice(s.env) || s.primary.active() { // A sole anchor's successors copy through it from its mirrors.
+		s.syncArchive()
+	}
+	recovering, sole := s.recovery.ask(), s.replicating()
+	if sole {
+		s.primary.poll(s.primary.upToDate(s.holders, len(s.archive.held()))...)
+	}
+	s.holders = nil
+	if recovering || sole || s.revision > 1 {
 		s.env.Set(&s.syncing, syncEvery, s.sync)
 	}
+}
+
+// syncArchive asks one anchor and one mirror for closed logs, and all of both for the pages that the archive lacks.
+func (s *Service) syncArchive() {
+	n := s.env.Net
+	anchors, holders := n.Latest().Contacts(), s.holders
+	former := n.FormerAnchors()
+	succeedsSole := former != nil && len(former.Anchors) == 1
+	if succeedsSole && len(holders) == 0 && len(s.archive.sealed()) > 0 {
+		for _, member := range s.primary.mirrors() { // They may have mirrored a predecessor that is lost for good.
+			holders = append(holders, member.Contact)
+		}
+	}
+	all := slices.Clone(anchors)
+	for _, departed := range n.DepartedAnchors() {
+		all = append(all, departed.Contact)
+	}
+	if former != nil {
+		if _, counts := n.InForce(s.env.Now, former.ID(n)); counts {
+			anchors = all
+		}
+		s.closer.ask(anchors[s.env.Rand.IntN(len(anchors))])
+		if len(holders) > 0 {
+			s.closer.ask(holders[s.env.Rand.IntN(len(holders))])
+		}
+	}
+	s.archive.sync(append(all, holders...))
 }
 
 // inOffice reports whether the node is an anchor of the latest revision.

@@ -26,6 +26,7 @@ type world struct {
 	nodes          []*node
 	byKey          map[quorum.PublicKey]*node
 	member, leader *node
+	section        []*node // the members that a sole anchor finds in its own
 	rivals         []chain.Revision
 	calls          call.ID
 	events         map[call.ID]call.Event
@@ -43,6 +44,7 @@ func newWorld(t testing.TB) *world {
 	w.byKey, w.events = map[quorum.PublicKey]*node{}, map[call.ID]call.Event{}
 	w.member = w.add(w.NewNode(address.Prefix{}).Contact, nil)
 	w.leader = w.add(w.NewNode(address.Prefix{}).Contact, nil)
+	w.section = []*node{w.member, w.leader}
 	w.Revise(w.fourAnchors)
 	w.publish()
 	return w
@@ -51,6 +53,29 @@ func newWorld(t testing.TB) *world {
 func (w *world) Leader() chain.Contact            { return w.leader.env.Self }
 func (w *world) RivalRevisions() []chain.Revision { return w.rivals }
 func (w *world) Lists(node quorum.PublicKey) bool { return node == w.member.env.Self.Key }
+
+func (w *world) Seated() bool { return true }
+
+func (w *world) Members() (members []chain.Node) {
+	for _, n := range w.section {
+		members = append(members, chain.Node{Contact: n.env.Self})
+	}
+	return members
+}
+
+// newSection gives a sole anchor three mirrors that hold nothing.
+func (w *world) newSection() {
+	w.section = nil
+	for range 3 {
+		w.section = append(w.section, w.add(w.NewNode(address.Prefix{}).Contact, nil))
+	}
+}
+
+// oneAnchor replaces all the anchors with one.
+func (w *world) oneAnchor(t *chain.Terms) {
+	w.NewAnchors(t)
+	t.Anchors, t.Threshold = t.Anchors[:1], 1
+}
 
 // fourAnchors replaces all the anchors, of which three then make a stamp.
 func (w *world) fourAnchors(t *chain.Terms) {
@@ -146,6 +171,9 @@ func (w *world) deliver(from, to *node, frame env.Frame) {
 	for _, m := range messages {
 		if _, promise := m.(*peer.StampLogged); promise && !frame.Durable {
 			w.Fatal("an anchor confirms a stamp before it has synced")
+		}
+		if _, promise := m.(*peer.Mirrored); promise && !frame.Durable {
+			w.Fatal("a mirror confirms a stamp before it has synced")
 		}
 		if w.tamper == nil || w.tamper(from, m) {
 			to.Receive(from.env.Self.Key, m)

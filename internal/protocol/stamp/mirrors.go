@@ -1,0 +1,75 @@
+package stamp
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// mirrors is all that a node holds for sole anchors: a mirror of each one's log, and the archive.
+// There are several while a sole anchor and its successor overlap.
+type mirrors struct {
+	env     *env.Env
+	archive *archive
+	closer  *closer
+	all     []*mirror
+	timer   env.Timer
+}
+
+// update has one mirror open for each sole anchor.
+func (ms *mirrors) update() {
+	old := ms.all
+	ms.all = nil
+	for _, owner := range soleAnchors(ms.env) {
+		if i := slices.IndexFunc(old, func(m *mirror) bool { return m.owner == owner }); i >= 0 {
+			ms.all = append(ms.all, old[i])
+		} else {
+			ms.all = append(ms.all, openMirror(ms.env, owner))
+		}
+	}
+}
+
+// remind reports unasked. An anchor that has lost its disk may come back in another section, and not know whom to ask.
+func (ms *mirrors) remind() {
+	ms.update()
+	for _, m := range ms.all {
+		if m.segments > 0 && !m.relieved {
+			m.report(len(ms.archive.held()))
+			ms.env.Set(&ms.timer, syncEvery, ms.remind)
+		}
+	}
+}
+
+// receive takes a sole anchor's message, and reports whether the sender is one.
+func (ms *mirrors) receive(from quorum.PublicKey, message peer.Message) bool {
+	var m *mirror
+	for _, other := range ms.all { // the last, since a node may have been given a new anchor's key
+		if other.owner.Key == from {
+			m = other
+		}
+	}
+	if m == nil {
+		return false
+	}
+	answer := false
+	switch message := message.(type) {
+	case *peer.LogSegment:
+		answer = m.take(message)
+		if len(message.Stamps) == 0 {
+			ms.closer.ask(m.owner.Contact)
+			ms.archive.sync([]chain.Contact{m.owner.Contact})
+		}
+	case *peer.MirrorChecked:
+		answer = m.checked(message)
+	}
+	if answer {
+		m.report(len(ms.archive.held()))
+	}
+	if m.segments > 0 && !ms.timer.Running() {
+		ms.env.Set(&ms.timer, syncEvery, ms.remind)
+	}
+	return true
+}

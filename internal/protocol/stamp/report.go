@@ -1,0 +1,59 @@
+package stamp
+
+import (
+	"fmt"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// reports are the operators' calls that give a sole anchor's mirrors a moment to restore its log.
+type reports struct {
+	calls []call.ID
+	timer env.Timer
+}
+
+// Report serves an operator.
+func (s *Service) Report(id call.ID) {
+	e := s.env
+	if e.Anchor == nil {
+		e.Refuse(id, fmt.Errorf("%w: this node has no anchor's key", mail.ErrUnavailable))
+		return
+	}
+	s.reports.calls = append(s.reports.calls, id)
+	if !s.primary.restoring() {
+		s.answerReports()
+	} else if !s.reports.timer.Running() {
+		s.primary.poll()
+		e.Set(&s.reports.timer, anchorTimeout, s.answerReports)
+	}
+}
+
+func (s *Service) answerReports() {
+	s.env.Stop(&s.reports.timer)
+	for _, id := range s.reports.calls {
+		s.env.ReplySynced(id, s.report())
+	}
+	s.reports.calls = nil
+}
+
+func (s *Service) report() call.LogReport {
+	e := s.env
+	r := call.LogReport{Time: chain.Millis(e.Now), Revision: e.Net.Latest().Number, Head: s.archive.own.head()}
+	covered := coverage{s.archive, s.recovery.sufficient() && !s.primary.restoring()}
+	r.Held, r.Lacking = s.archive.held(), covered.needed()
+	switch {
+	case s.primary.restoring():
+		r.State = call.LogRestoring
+	case len(s.closer.due()) > 0:
+		r.State = call.LogClosing
+	case covered.awaitsClosed():
+		r.State = call.LogAwaitingClosed
+	case s.replicating() && !s.primary.mirrored(s.primary.polled, len(r.Held)), s.primary.behind(len(r.Held)):
+		r.State = call.LogUnmirrored
+	}
+	r.Anchor = endorse(e, r.Digest(e.Net))
+	return r
+}
