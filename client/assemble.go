@@ -29,14 +29,17 @@ type assembler struct {
 	spool      *spool
 	unfinished map[mail.Stream]*incoming
 	missed     map[Identity]uint64 // that parts have reported, until the sender's next letter
+	lost       map[Identity]uint64 // likewise
 	taken      int                 // parts, since the unfinished files were sifted
 }
 
 // incoming is a file of which the first parts have come.
 type incoming struct {
 	envelope mail.Envelope
+	stream   mail.Stream // in which it began
 	after    mail.Position
 	content  *spooled
+	bound    []clientcore.Bind
 }
 
 func (c *Client) assembler(proof Proof) *assembler {
@@ -46,7 +49,7 @@ func (c *Client) assembler(proof Proof) *assembler {
 	if c.assemblers[proof] == nil {
 		c.assemblers[proof] = &assembler{
 			proof: proof, c: c, spool: &spool{dir: c.config.spoolDir()},
-			unfinished: map[mail.Stream]*incoming{}, missed: map[Identity]uint64{},
+			unfinished: map[mail.Stream]*incoming{}, missed: map[Identity]uint64{}, lost: map[Identity]uint64{},
 		}
 	}
 	return c.assemblers[proof]
@@ -86,14 +89,18 @@ func (c *Client) load(l *Letter) error {
 func (a *assembler) open(ctx context.Context, l *Letter) (whole bool, err error) {
 	stream := l.Message.Stream
 	part, enveloped := mail.ParsePart(l.Payload)
+	if enveloped && part.Index > 0 && a.unfinished[stream] == nil {
+		a.crossGap(&l.Message, &part)
+	}
 	if f := a.unfinished[stream]; f != nil && (!enveloped || !f.goesOnWith(&l.Message, &part)) {
 		a.drop(stream)
 	}
 	if enveloped {
 		l.Envelope, l.Payload = part.Envelope, part.Bytes
 	}
-	l.Missed += a.missed[l.From]
+	l.Missed, l.Lost = l.Missed+a.missed[l.From], l.Lost+a.lost[l.From]
 	delete(a.missed, l.From)
+	delete(a.lost, l.From)
 	if l.Parts() == 1 {
 		return true, nil
 	}
@@ -104,15 +111,28 @@ func (a *assembler) open(ctx context.Context, l *Letter) (whole bool, err error)
 		return false, err
 	}
 	whole = part.Index == l.Parts()-1
-	if !whole && l.Missed > 0 {
-		a.missed[l.From] = l.Missed
+	if !whole && l.Missed+l.Lost > 0 {
+		a.missed[l.From], a.lost[l.From] = l.Missed, l.Lost
 	}
 	return whole, nil
 }
 
 func (f *incoming) goesOnWith(m *mail.Message, part *mail.Part) bool {
 	next := f.content.parts()
-	return part.Envelope == f.envelope && part.Index == next && m.After.Number == f.after.Number+uint64(next)
+	follows := m.Stream.Base.Number+m.After.Number == f.stream.Base.Number+f.after.Number+uint64(next)
+	return part.Envelope == f.envelope && part.Index == next && follows
+}
+
+// crossGap lets a file go on under another of its stream's names, if a gap has divided the file and has been filled.
+func (a *assembler) crossGap(m *mail.Message, part *mail.Part) {
+	for stream, f := range a.unfinished {
+		if stream.Original() == m.Stream.Original() && f.goesOnWith(m, part) {
+			delete(a.unfinished, stream)
+			a.unfinished[m.Stream] = f
+			a.bind(f, m.Stream, m.After, part.Envelope.Parts()-part.Index)
+			return
+		}
+	}
 }
 
 // add takes a part of a file. The letter of the last part gets the content.
@@ -120,8 +140,9 @@ func (a *assembler) add(ctx context.Context, l *Letter, part *mail.Part) error {
 	stream, after := l.Message.Stream, l.Message.After
 	if part.Index == 0 {
 		a.sift(ctx)
-		a.unfinished[stream] = &incoming{part.Envelope, after, a.spool.newContent()}
-		a.bind(stream, after, l.Parts())
+		f := &incoming{envelope: part.Envelope, stream: stream, after: after, content: a.spool.newContent()}
+		a.unfinished[stream] = f
+		a.bind(f, stream, after, l.Parts())
 	}
 	l.Payload = nil
 	f := a.unfinished[stream]
@@ -140,20 +161,30 @@ func (a *assembler) add(ctx context.Context, l *Letter, part *mail.Part) error {
 		return nil
 	}
 	delete(a.unfinished, stream)
+	a.unbind(f.bound[:max(len(f.bound)-1, 0)]) // the last part is in none of those streams
 	l.spooled = f.content
 	return a.c.load(l)
 }
 
 // bind keeps the acknowledgement of another letter of the sender's from covering only some parts of a file.
-func (a *assembler) bind(stream mail.Stream, after mail.Position, parts int) {
+func (a *assembler) bind(f *incoming, stream mail.Stream, after mail.Position, parts int) {
 	if a.proof == BySection && a.c.config.Reader != Onlooker {
-		a.c.driver.step(clientcore.Bind{Identity: &a.c.identity, Stream: stream, After: after, Count: uint64(parts)})
+		bind := clientcore.Bind{Identity: &a.c.identity, Stream: stream, After: after, Count: uint64(parts)}
+		f.bound = append(f.bound, bind)
+		a.c.driver.step(bind)
+	}
+}
+
+func (a *assembler) unbind(bound []clientcore.Bind) {
+	for _, bind := range bound {
+		bind.Count = 0
+		a.c.driver.step(bind)
 	}
 }
 
 // drop forgets a file that will never be finished.
 func (a *assembler) drop(stream mail.Stream) {
-	a.bind(stream, a.unfinished[stream].after, 0)
+	a.unbind(a.unfinished[stream].bound)
 	delete(a.unfinished, stream)
 }
 

@@ -45,6 +45,7 @@ func openingKey(secret *quorum.Secret) (hpke.PrivateKey, error) {
 
 // sealInfo ties a ciphertext to its place, so that nobody can pass it off as a message of their own.
 func sealInfo(n *chain.Network, stream mail.Stream, after mail.Position) []byte {
+	stream, after = stream.Original(), stream.OriginalPosition(after)
 	digest := n.Digest("seal", &stream, &after)
 	return digest[:]
 }

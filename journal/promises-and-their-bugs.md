@@ -9,7 +9,7 @@ This was [docs/promises.md](../docs/promises.md) before it was cut short, as lis
 |---|---|---|
 | **No forgeries.** Nothing is accepted without a valid chain from a trusted key, though a third of a section, or an expired key's quorum, is hostile. | Outsider, audit, `TestNoFakeIsEverAccepted`, `TestADistantLinkNeedsNoTrailJustWhileItsParentIsLive` | |
 | **No silent forks.** No two honest nodes accept different successors of a key. A rival branch is refused and reported. This rests on [the honesty of each live key](../docs/security.md#links-from-live-keys). | Outsider, audit, `TestAReceiptOnABranchFromAnExpiredKeyCostsOnlyTime` | |
-| **Delivered means recorded** on a quorum's disks, exactly once, and in order for each sender and recipient. It outlasts a minority's crashes, splits and merges. | All four | [RV3](bugs/RV3.md) |
+| **Delivered means recorded** on a quorum's disks, exactly once, and in order for each sender and recipient. It outlasts a minority's crashes, splits and merges. | All four | [RV4](bugs/RV4.md) |
 | **Accepted mail is never dropped,** even if its sender never returns or its section is lost. No minority can have its stream [given up](../docs/api.md#rollbacks). | All four, `TestStrandedMailIsDeliveredAndRead`, `TestAMinorityOfLiarsAndOldDisksHasNoStreamGivenUp` | |
 | It is **delivered within 30 s** after connectivity heals. | All four. Crews are only simulated: `TestAHostileCrewDelaysNoMailBeyondItsDeadline`. | [AU1](bugs/AU1.md), [BJ6](bugs/BJ6.md), [CN1](bugs/CN1.md), [CA1](bugs/CA1.md), [CO4](bugs/CO4.md), [CR1](bugs/CR1.md), [DN1](bugs/DN1.md), [DX4](bugs/DX4.md), [EV2](bugs/EV2.md), [K26](bugs/K26.md), [LA3](bugs/LA3.md), [RB1](bugs/RB1.md), [RC2](bugs/RC2.md), [SD1](bugs/SD1.md), [SD2](bugs/SD2.md), [SD3](bugs/SD3.md), [SD4](bugs/SD4.md), [UG1](bugs/UG1.md) |
 | **Proofs carry only what is new** to the receiver. | Outsider, audit, the simulator | [K43](bugs/K43.md) |
@@ -21,7 +21,7 @@ This was [docs/promises.md](../docs/promises.md) before it was cut short, as lis
 | **Saving.** With a directory or a store, a send that succeeds is saved, and goes on after a crash. After an error nothing is sent. | Record, everyday, `TestSuccessMeansSavedAlsoOffline` | |
 | **Order between clients.** What one client of an identity sends after another's receipt is [read after that](../docs/api.md#order), unless a clock of theirs is or was wrong. | Everyday, `TestTurns` | |
 | **Devices.** No default reader drops mail that another [listed device](../docs/api.md#several-devices) has not had. A reader that is not listed stops, and names the step that adds it. | Record, everyday, `TestDevices` | |
-| **Drains.** A complete drain has all unacknowledged mail that had a receipt before it began, and since any [refounding](../docs/security.md#rescues) of its section. Any other drain ends with an error. | Outsider, record, everyday | [RV3](bugs/RV3.md) |
+| **Drains.** A complete drain has all unacknowledged mail that had a receipt before it began, and since any [refounding](../docs/security.md#rescues) of its section. Any other drain ends with an error. | Outsider, record, everyday | [RV4](bugs/RV4.md) |
 | **Acknowledgements.** Mail that is acknowledged and flushed does not come again. A reader is told how much it has missed. | Outsider, record | [ST10](bugs/ST10.md) |
 | **Rollback reports.** A client whose section, or whose recipient's, has lost mail with receipts [reports that](../docs/api.md#rollbacks), and goes on. | Its own: everyday, `TestRollback`. The recipient's alone, but not on real processes: `TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`, `TestARecipientsSectionGivesAStreamUp`. | [RB1](bugs/RB1.md) |
 | A client that has state needs no anchor to send. | Record, everyday | [EV1](bugs/EV1.md) |
@@ -39,7 +39,7 @@ This was [docs/promises.md](../docs/promises.md) before it was cut short, as lis
 
 | Promise | Checked by | Broken by |
 |---|---|---|
-| **Faults cost only time.** Killing, pausing, cutting off or restarting a node never costs a right answer. A node with an old or empty disk catches up before it votes or answers. | Outsider, record, everyday | [RV3](bugs/RV3.md) |
+| **Faults cost only time.** Killing, pausing, cutting off or restarting a node never costs a right answer. A node with an old or empty disk catches up before it votes or answers. | Outsider, record, everyday | [RV4](bugs/RV4.md) |
 | **Finished streams fill no disk.** A section that is short of room [closes the oldest](../docs/security.md#streams), but none with a message under 48 hours old. | `TestAFullSectionForgetsItsOldestStreams`, `make closing` | [RM2](bugs/RM2.md) |
 | **The floor.** No section shrinks under four members, but by a rescue. | Audit, everyday, `TestFloor` | |
 | **Evictions.** A section drops its dead within minutes, and waits only while it has members to spare. | The simulator, `TestEvictionsThatWeakenASectionDoNotWaitToShareAHandover` | |

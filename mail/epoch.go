@@ -77,9 +77,9 @@ func Dated(nonce [8]byte, epoch Epoch) [8]byte {
 	return nonce
 }
 
-// Epoch returns the stream's date. A stream that has none is never closed.
+// Epoch returns the stream's date. A stream that has none, as a sequel has not, is never closed.
 func (s *Stream) Epoch() Epoch {
-	if s.Nonce[0] != datedNonce {
+	if s.Nonce[0] != datedNonce || s.IsSequel() {
 		return 0
 	}
 	return Epoch(binary.BigEndian.Uint32(s.Nonce[:])) & MaxEpoch

@@ -7,7 +7,7 @@ import (
 )
 
 // An inbox takes nothing after a gap, and an outbox drops what has a receipt. So if a section loses mail for which it
-// has given receipts, the stream can never go on. Two claims end it, and neither attests a message.
+// has given receipts, the source cannot fill the gap. Two claims speak of that, and neither attests a message.
 
 const (
 	// lostNumber is beyond any message's, so the claim takes the place of a receipt for all of the stream.
@@ -32,6 +32,12 @@ func (p Position) Released() (number uint64, ok bool) {
 func (p Position) Lost() (first uint64, ok bool) {
 	first = binary.BigEndian.Uint64(p.Hash[1:])
 	return first, first > 0 && p == LostPosition(first)
+}
+
+// Advises reports whether a claim at a LostPosition is only for the sender to hear. No outbox drops mail for it.
+func (m *Claim) Advises() bool {
+	_, lost := m.Position.Lost()
+	return lost && m.Full
 }
 
 // AboutLoss reports whether a box's claim at this position is one of the two.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // One stream passes from a source to a destination and its reader. Each section is three honest members and a liar,
@@ -113,6 +111,8 @@ type judging struct {
 	loses  bool // one of its members may lose its disk in the outage
 	// hindsight also forbids a later promise of a rival of what has been read.
 	hindsight bool
+	// reads demands that the reader can come to have all mail that has a receipt.
+	reads bool
 }
 
 const (
@@ -127,6 +127,7 @@ const (
 	judgesByHeads    flaw = "an inbox signs for a provisional position below an acknowledgement"
 	longerRivalWins  flaw = "provisional mail replaces a rival in a root"
 	readsProvisional flaw = "a reader takes a provisional certificate"
+	staysOnItsChain  flaw = "a reader takes no rival of what it has read"
 	noNeighbour      flaw = "no neighbour certifies stranded mail"
 	neighbourSignsIt flaw = "a neighbour certifies whatever the sender has signed"
 	lastKeyLeaks     flaw = "the members of a stranded section's last key turn hostile"
@@ -170,7 +171,8 @@ func (j judging) Finished(s passage) bool {
 	if !s.equivocated() && s.Era != stranded {
 		owed |= s.Signed
 	}
-	return !owed.any(func(p place) bool { return !s.delivered(p) })
+	unread := j.reads && s.Receipted.any(func(p place) bool { return !s.Read.passes(p) })
+	return !unread && !owed.any(func(p place) bool { return !s.delivered(p) })
 }
 
 func (s passage) equivocated() bool { return s.Signed.has(rivalOne) || s.Signed.has(rivalTwo) }
@@ -283,9 +285,10 @@ func (j judging) atDestination(s passage, p place, move mover[passage]) {
 	}
 	// The liar serves whatever a reader would take: a certificate, or the word of two, of which it is one.
 	served := s.Certified.has(p) || s.Provisional.has(p) && j.flaw == readsProvisional || signers >= 1
-	if next := s; served && p.passes(s.Read) {
+	follows := p.passes(s.Read) || p.rivals(s.Read) && j.flaw != staysOnItsChain
+	if next := s; served && follows {
 		next.Read, next.Misread = p, (s.Accepted | s.Receipted).any(p.rivals)
-		move("read "+p.String(), false, next)
+		move("read "+p.String(), j.reads && signers >= 2, next)
 	}
 }
 
@@ -398,10 +401,10 @@ func TestTheDestinationJudges(t *testing.T) {
 }
 
 // A reader takes mail on the source's certificate, before any inbox need have it.
-func TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk(t *testing.T) {
+func TestAPromisedRivalOfMailThatWasReadIsReadToo(t *testing.T) {
 	t.Parallel()
-	_, verdict, _ := search(judging{rivals: true, loses: true, hindsight: true})
-	knownbug.Expect(t, "RV3", rivalRead, knownbug.If(verdict != "", "%s", verdict))
+	check(t, "a revival with a lost disk", judging{rivals: true, loses: true, reads: true}, "")
+	check(t, string(staysOnItsChain), judging{flaw: staysOnItsChain, rivals: true, loses: true, reads: true}, stuck)
 }
 
 // This is a limit: to all but the source, such a history looks like one in which the rival was accepted.

@@ -86,6 +86,9 @@ func remarks(r *letterResult) (text string) {
 	} else if r.Unchecked {
 		text += " (no quorum: it may be a repeat, or out of order)"
 	}
+	if r.Late {
+		text += " (late: it was sent before mail that has been shown)"
+	}
 	if r.Lapsed {
 		text += fmt.Sprintf(" (lapsed at %s)", minute(r.Deadline))
 	}

@@ -24,6 +24,8 @@ type Event struct {
 	Stream    string          `json:"stream"`
 	Number    uint64          `json:"number"`
 	Missed    uint64          `json:"missed,omitempty"`
+	Lost      uint64          `json:"lost,omitempty"` // so many directly before it are missing, and may come late
+	Late      bool            `json:"late,omitempty"`
 	Unchecked bool            `json:"unchecked,omitempty"` // it may be a repeat, or out of order
 	Encrypted bool            `json:"encrypted"`
 	mail.Envelope
@@ -38,7 +40,8 @@ type Event struct {
 func EventOf(l *client.Letter, now time.Time) Event {
 	e := Event{
 		ID: l.ID(), From: l.From, Proof: l.Proof.String(), Stream: hex.EncodeToString(l.Message.Stream.Nonce[:]),
-		Number: l.Message.Number(), Missed: l.Missed, Unchecked: l.Unchecked, Encrypted: l.Encrypted,
+		Number: l.Message.Stream.OriginalPosition(l.Position).Number,
+		Missed: l.Missed, Lost: l.Lost, Late: l.Late, Unchecked: l.Unchecked, Encrypted: l.Encrypted,
 		Envelope: l.Envelope, Lapsed: l.Lapsed(now), Incomplete: l.Incomplete,
 	}
 	if l.Confirmation != nil {

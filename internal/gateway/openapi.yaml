@@ -397,6 +397,8 @@ components:
             after a restart and once the section is back.
         stream: {type: string, description: "Tells apart a sender's streams. It opens a new one whenever it starts."}
         number: {type: integer, description: Counts from 1 in each stream.}
+        lost: {type: integer, description: "How many messages directly before this one had receipts, and were then lost by over half of the section. They may yet come. Left out if none."}
+        late: {type: boolean, description: "It was missing for a while, so that a later message of its sender's came first. Left out if not."}
         missed: {type: integer, description: "How many more of its sender's messages, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
         type: {type: string, description: "This and the next six are as the sender states them, and left out if not given."}

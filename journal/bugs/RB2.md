@@ -9,6 +9,6 @@ State: fixed.
 **Cause.** The inbox takes nothing after a gap, and the outbox has dropped the messages that would fill it. The sender's own quorum lacks nothing, so the client sees no rollback.
 A new stream to that recipient waits for the old one's receipts, so a restart of the client does not help.
 
-**Fix.** The destination gives the stream up: see [the journal](../rollbacks.md#when-only-the-recipients-section-goes-back).
+**Fix.** The destination [gave the stream up](../rollbacks.md#when-only-the-recipients-section-goes-back). Since [KN1](KN1.md) it delivers the mail behind the gap.
 
 **Test.** `TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`, `TestLiarsHaveNoStreamGivenUp` and `TestARecipientsSectionGivesAStreamUp`.

@@ -1,6 +1,6 @@
 # RV3. A rival of a message that was read, and never recorded, can get a receipt
 
-State: open. The rest of [RV1](RV1.md), and older than its fix.
+State: fixed. The rest of [RV1](RV1.md), and older than its fix.
 
 **Found by.** The model of [the journal's entry](../judge.md), in 14 moves.
 
@@ -14,20 +14,17 @@ Since RB3's fix a restored directory signs no such rival. It takes a clone of a 
 
 **Cause.** A reader takes new mail on the source's certificate, so it can be ahead of its inbox. The inbox judges only by what it has.
 
-**Fix.** None has been built. A reader that took only the inbox's receipt would cost each message a round. A reader could instead notice that its inbox attests another chain than its cursor's, and report that or start again from the last position that they share.
+**Fix.** The reader goes on in the recorded chain. Beside each cursor it keeps four bytes of the hash of each of the last 1,025 positions, which is as far as it can be ahead of its inbox. If an attested run differs from those, it goes back to the last position that they share, and takes the rivals.
+So the rival may still get a receipt, and the reader then has both messages, each once. Both clients do this.
 
-| Tried since | Result |
+| Also tried | Result |
 |---|---|
 | A member that catches up takes the messages behind an expired receipt, and the root must keep them | The model then holds. Nodes take them already, as hearsay, but a hostile leader may drop that. It must be able to: if a liar reports an earlier message with a gap between, no record holds both. The model has two messages, and so no such gap. |
 | A doubt that closes the stream | A doubt has no evidence, so any member could close any stream. |
-| The reader goes on in the recorded chain | To deliver each rival and repeat nothing, it must know where the chains part. That takes a saved hash for each of its last 1,024 letters of a stream, and so a second record for every letter. |
 | A reader takes only what the inbox's witnesses sign | The model still fails, since a root may drop what one honest member holds. With a quorum's word it holds, but mail could then not be read without a quorum. |
 | The root keeps the sender's top rank, which it already stores, as evidence of the dropped message | That has a hash and no number, so it does not say whether the message lies beyond the receipt. Unranked mail has none. |
 | A running sender leaves its stream after an outage | A clone may have signed its rival before the outage. |
 
-So it is no limit, but each cure costs every message or every stream, and changes what is stored or sent.
-Nor do the assumptions excuse it. Its old disks are a minority, a long outage is meant to cost only time, and a sender's accepted mail must arrive even if it has signed rivals.
+**Test.** `TestAReaderGoesOnInTheRecordedChain` and `TestTheAckOfALetterDropsNoRivalOfIt`, in `client`, and `TestAPromisedRivalOfMailThatWasReadIsReadToo`, in `model`. They replace two that forbade the receipt.
 
-**Test.** `TestNoRivalOfMailThatWasReadIsPromisedAfterALostDisk`, in `model`, and `TestNoRivalOfACertifiedMessageGetsAReceipt`, in `internal/protocol/core`, are expected to fail.
-
-**Cost.** None.
+**Cost.** Up to 4 KB for each stream that a reader has read, in memory and with each saved acknowledgement.

@@ -8,6 +8,7 @@ import {
 } from "./envelope.js";
 import type { Mail } from "./inbox.js";
 import { type Place, type Position, streamID } from "./mail.js";
+import { originalOf } from "./sequel.js";
 import { decode, encode, type Hex } from "./wire.js";
 
 /** The parts of each file, which are acknowledged together or not at all. So they stay in the mailbox. */
@@ -35,7 +36,9 @@ export class Bindings {
 interface Incoming {
   name: string;
   envelope: Hex;
-  first: Place;
+  /** Where it begins under each of its stream's names that it has come by, and the original place of its last part. */
+  starts: Place[];
+  last: Place;
   parts: number;
   /** The write of the last part, which goes on while the next is opened. */
   writing?: Promise<void>;
@@ -47,27 +50,44 @@ const spelling = (envelope: Envelope) => hex.encode(encode(Envelope, envelope));
 export class Assembler {
   private readonly unfinished = new Map<string, Incoming>();
   /** By sender: what parts have reported, until the next letter. */
-  private readonly missed = new Map<string, number>();
+  private readonly missed = new Map<string, { missed: number; lost: number }>();
 
   constructor(private readonly network: Hex, private readonly bulk: Bulk, private readonly bindings: Bindings) {}
 
   /** Takes a message out of its envelope, if it has one. It returns nothing for a part of a file but the last. */
   async open(mail: Mail): Promise<Mail | undefined> {
     const key = mail.proof + streamID(mail.place.stream);
-    const [part, file] = [parsePart(mail.data), this.unfinished.get(key)];
+    const part = parsePart(mail.data);
+    const file = this.unfinished.get(key) ?? this.crossGap(key, mail, part);
     if (file && !goesOn(file, mail, part)) {
-      if (mail.proof === "section") this.bindings.bind(file.first, 0);
+      if (mail.proof === "section") file.starts.forEach((start) => this.bindings.bind(start, 0));
       await this.drop(key);
     }
-    const missed = mail.missed + (this.missed.get(mail.from) ?? 0);
+    const reported = this.missed.get(mail.from);
+    const [missed, lost] = [mail.missed + (reported?.missed ?? 0), mail.lost + (reported?.lost ?? 0)];
     this.missed.delete(mail.from);
-    if (!part) return { ...mail, missed };
+    if (!part) return { ...mail, missed, lost };
     const { envelope, index } = part;
     const data = partsOf(envelope) === 1 ? part.data : await this.add(key, mail, part);
-    if (index < partsOf(envelope) - 1) return void (missed > 0 && this.missed.set(mail.from, missed));
+    if (index < partsOf(envelope) - 1) return void (missed + lost > 0 && this.missed.set(mail.from, { missed, lost }));
     const lapsed = envelope.deadline !== undefined && envelope.deadline < new Date();
-    const letter = { ...mail, missed, envelope, lapsed, incomplete: !data, data: data ?? new Uint8Array() };
+    const letter = { ...mail, missed, lost, envelope, lapsed, incomplete: !data, data: data ?? new Uint8Array() };
     return { ...letter, confirmation: this.confirmationIn(letter) };
+  }
+
+  /** Lets a file go on under another of its stream's names, if a gap has divided the file and has been filled. */
+  private crossGap(key: string, mail: Mail, part: Part | undefined): Incoming | undefined {
+    if (!part?.index) return undefined;
+    for (const [other, file] of this.unfinished) {
+      if (!other.startsWith(mail.proof) || !goesOn(file, mail, part)) continue;
+      const start = { stream: mail.place.stream, position: mail.after };
+      if (mail.proof === "section") this.bindings.bind(start, partsOf(part.envelope) - part.index);
+      file.starts.push(start);
+      this.unfinished.delete(other);
+      this.unfinished.set(key, file);
+      return file;
+    }
+    return undefined;
   }
 
   /** Frees what it holds of unfinished files. The next reading is served those again. */
@@ -79,8 +99,8 @@ export class Assembler {
   private async add(key: string, mail: Mail, { envelope, index, data }: Part): Promise<Uint8Array | undefined> {
     if (index === 0) {
       const first = { stream: mail.place.stream, position: mail.after };
-      this.unfinished.set(key,
-        { name: `part-${hex.encode(randomBytes(8))}`, envelope: spelling(envelope), first, parts: 0 });
+      const name = `part-${hex.encode(randomBytes(8))}`;
+      this.unfinished.set(key, { name, envelope: spelling(envelope), starts: [first], last: first, parts: 0 });
       if (mail.proof === "section") this.bindings.bind(first, partsOf(envelope));
     }
     const file = this.unfinished.get(key);
@@ -88,7 +108,10 @@ export class Assembler {
     await file.writing;
     file.writing = this.bulk.put(`${file.name}-${file.parts++}`, data, false);
     file.writing.catch(() => {}); // it is thrown with the next part
+    file.last = originalOf(mail.place);
     if (file.parts < partsOf(envelope)) return undefined;
+    // The last part is in none of those streams.
+    if (mail.proof === "section") file.starts.slice(0, -1).forEach((start) => this.bindings.bind(start, 0));
     const content = new Uint8Array(envelope.size);
     await file.writing;
     await eachPart(file, async (name, at) => content.set(await this.bulk.get(name), at * partSize));
@@ -125,6 +148,7 @@ async function eachPart({ name, parts }: Incoming, visit: (name: string, at: num
 }
 
 function goesOn(file: Incoming, mail: Mail, part: Part | undefined): boolean {
-  const next = mail.after.number === file.first.position.number + BigInt(file.parts);
+  const { stream, position } = originalOf({ stream: mail.place.stream, position: mail.after });
+  const next = streamID(stream) === streamID(file.last.stream) && position.number === file.last.position.number;
   return next && part?.index === file.parts && spelling(part.envelope) === file.envelope;
 }

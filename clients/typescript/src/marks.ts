@@ -386,6 +386,7 @@ export async function confirm(section: Section, identity: Identity, device: Devi
   const [streams, numbers] = [acks.map(({ stream }) => stream), acks.map(({ position }) => position.number)];
   // Members confirm an old stream that they lack as far as it has `reached`, since they may have forgotten it.
   const waits = streams.map((stream) => shortfalls.expected(stream));
+  const held = streams.map((stream) => shortfalls.held(stream));
   const reached = numbers.map((number, at) => (waits[at] ? 0n : number));
   const newTally = (roster: Hex[]): Tally<RollbackError[]> => {
     const [heads, stored] = [new Heads(roster, acks.length), new Map<Hex, bigint[]>()];
@@ -395,7 +396,7 @@ export async function confirm(section: Section, identity: Identity, device: Devi
       stored.set(from, word.acknowledged);
       heads.add(from, word);
       if (stored.size < quorum(roster)) return undefined;
-      const losses = acks.map((ack, at) => (waits[at] ? undefined : shortfalls.judge(heads, at, ack)));
+      const losses = acks.map((ack, at) => (waits[at] ? undefined : shortfalls.judge(heads, at, ack, held[at])));
       return losses.every((loss, at) => loss || isStored(at)) ? losses.filter((loss) => loss !== undefined) : undefined;
     };
   };

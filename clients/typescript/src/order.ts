@@ -3,6 +3,9 @@
 import type { Mail } from "./inbox.js";
 import { type Claim, type Place, type Position, start, type Stream, streamID, unsettled } from "./mail.js";
 import type { Recalled } from "./marks.js";
+import { isSequel } from "./sequel.js";
+import { differs, type Trailed, trailTo } from "./trail.js";
+import { baseOf, Turns } from "./turns.js";
 import type { Hex } from "./wire.js";
 
 /** Anyone can send mail that waits. Beyond maxParked bytes that of the highest ranks is dropped, and a further drain fetches it again. */
@@ -11,6 +14,12 @@ const overhead = 512;
 
 /** For so long at least, a drain hands out some senders' mail while another's is parked. */
 const shortestWatch = 10_000;
+
+/** How far a stream is acknowledged, with its highest rank and that of its sender's acknowledged mail. */
+export interface Cursor extends Place, Trailed {
+  rank?: bigint;
+  top?: bigint;
+}
 
 /** A flight that waits for the mail before it: a message, and those that follow it in its stream with no higher rank. */
 interface Parked {
@@ -72,6 +81,12 @@ interface Correspondent {
  */
 export class Order {
   readonly handedOut = new Map<Hex, Position>();
+  readonly turns = new Turns();
+  /** Those that it has handed out before, under other names of their streams. The application is not to get them. */
+  readonly repeats = new WeakSet<Mail>();
+  /** Up to handedOut. */
+  private readonly trails = new Map<Hex, Hex>();
+  private readonly ranks = new WeakMap<Mail, bigint>();
   /** How far the section says that some streams were acknowledged when this reading met them. */
   readonly recalled = new Map<Hex, bigint>();
   /** The reading has stopped waiting for a quorum. */
@@ -102,9 +117,11 @@ export class Order {
   private took = 0;
 
   /** It starts from the streams that are acknowledged, and from each sender's gaps. */
-  constructor(acknowledged: Iterable<Place>, allGaps: Iterable<[Hex, Gaps]> = []) {
+  constructor(acknowledged: Iterable<Cursor>, allGaps: Iterable<[Hex, Gaps]> = []) {
     for (const [sender, gaps] of allGaps) Object.assign(this.sender(sender), { gaps, missed: gaps.told });
-    for (const { stream, position } of acknowledged) {
+    for (const { stream, position, trail = "", rank, top = 0n } of acknowledged) {
+      this.turns.note(stream, rank, top);
+      this.trails.set(streamID(stream), trail);
       this.handedOut.set(streamID(stream), position);
       this.sender(stream.sender).passed += position.number;
     }
@@ -191,11 +208,14 @@ export class Order {
   *take(mail: Mail, rank = 0n, others = unsettled): Generator<Mail> {
     const { stream, position } = mail.place;
     const id = streamID(stream);
+    this.turns.note(stream);
+    this.ranks.set(mail, rank);
     if (position.number <= (this.recalled.get(id) ?? 0n) || this.reached(mail.place)) return;
     // One that follows mail which was passed over is passed over too, or that would not be served again.
     const [place, cleared] = [2n * rank + (position.number === 1n ? 1n : 0n), this.cleared.get(id)];
     const waited = this.isSettled(id, others) || (cleared && position.number <= cleared.number && place <= cleared.place);
-    const starts = rank > 0n && !waited && !this.passed?.has(id);
+    const ordered = rank > 0n || (isSequel(stream) && position.number === 1n);
+    const starts = ordered && !waited && !this.passed?.has(id);
     if (!this.parked.has(id) && !starts) {
       if (this.hurried()) return void this.passed!.set(id, mail.place);
       this.watch?.fed.add(stream.sender);
@@ -254,6 +274,7 @@ export class Order {
    * whether one had been dropped or passed over. That sender's later ones then wait for the drain that brings it again.
    */
   *drained(): Generator<Mail, boolean> {
+    this.holdSequels();
     const all = this.byRank();
     const due = new Map<Hex, bigint>();
     for (const { stream, due: place } of all) due.set(stream.sender, greater(due.get(stream.sender) ?? 0n, place));
@@ -285,6 +306,50 @@ export class Order {
       else if (parked.mail.length > 0 && this.parked.get(id)![0] === parked && this.isSettled(id, parked.others)) yield* this.release(parked);
     }
     return stopped.size > 0;
+  }
+
+  /** Puts the flights of each sequel behind those of the mail before it, whatever their ranks. */
+  private holdSequels(): void {
+    for (const parked of this.byRank().filter(({ stream }) => isSequel(stream))) {
+      for (const other of this.turns.siblings(parked.stream).filter((each) => baseOf(each) < baseOf(parked.stream))) {
+        parked.place = greater(parked.place, this.parked.get(streamID(other))?.at(-1)!.top ?? 0n);
+      }
+      parked.top = greater(parked.top, parked.place);
+      if (parked.due > 0n) parked.due = greater(parked.due, parked.place);
+    }
+  }
+
+  /** Returns how far a stream is handed out, and its trail. */
+  trailed(id: Hex): Trailed {
+    return { position: this.handedOut.get(id) ?? start, trail: this.trails.get(id) };
+  }
+
+  /** Says whether the reading has verified another message than a position's, at that number. */
+  differs(id: Hex, position: Position): boolean {
+    for (const { mail } of this.parked.get(id) ?? []) {
+      const parked = mail[0] && mail[Number(position.number - mail[0].place.position.number)]?.place.position;
+      if (parked?.number === position.number) return parked.hash !== position.hash;
+    }
+    return differs(this.trailed(id), position);
+  }
+
+  /** Forgets all of a stream after a position. */
+  rewind({ stream, position }: Place): void {
+    const [id, from] = [streamID(stream), this.sender(stream.sender)];
+    for (const { bytes } of this.parked.get(id) ?? []) this.bytes -= bytes;
+    this.parked.delete(id);
+    this.passed?.delete(id);
+    if (!this.reached({ stream, position })) return;
+    from.passed -= this.trailed(id).position.number - position.number;
+    for (const end of from.stretches) {
+      if (end.stream.nonce === stream.nonce && end.position.number >= position.number) end.position = position;
+    }
+    this.moveTo(id, position);
+  }
+
+  private moveTo(id: Hex, position: Position, trail = trailTo(this.trailed(id), position)): void {
+    this.trails.set(id, trail);
+    this.handedOut.set(id, position);
   }
 
   /** Hands out a stream's first flight. */
@@ -326,14 +391,15 @@ export class Order {
   }
 
   /** Goes on from a place that has been acknowledged through any reading, which had those skips, and had told of so many missed messages. */
-  inherit(place: Place, skips: Skip[], told: bigint): void {
+  inherit(place: Cursor, skips: Skip[], told: bigint): void {
     const [id, from] = [streamID(place.stream), this.sender(place.stream.sender)];
     let { skipped } = from.gaps;
     if (!this.reached(place)) {
       const { number } = this.handedOut.get(id) ?? start;
       for (const { after, to } of skips) skipped += beyond(to, greater(after, number));
       from.passed += place.position.number - number;
-      this.handedOut.set(id, place.position);
+      this.turns.note(place.stream, place.rank, place.top ?? 0n);
+      this.moveTo(id, place.position, place.trail);
     }
     if (skipped > from.gaps.skipped || told > from.gaps.told) from.gaps = { skipped, told: greater(told, from.gaps.told) };
     from.missed = greater(from.missed, told);
@@ -361,8 +427,13 @@ export class Order {
     const last = from.stretches.at(-1);
     if (last?.stream.nonce === stream.nonce && last.gaps === from.gaps) last.position = position;
     else from.stretches.push({ stream, position, gaps: from.gaps });
-    this.handedOut.set(id, position);
-    return { ...mail, missed, unchecked };
+    const had = (other: Stream) =>
+      greater(this.trailed(streamID(other)).position.number, this.recalled.get(streamID(other)) ?? 0n);
+    const { repeat, lost, late } = this.turns.take(mail.place, this.ranks.get(mail) ?? 0n, had);
+    const handed = { ...mail, missed, lost, late, unchecked };
+    if (repeat) this.repeats.add(handed);
+    this.moveTo(id, position);
+    return handed;
   }
 
   /** Drops the mail whose turn is furthest off. */
@@ -380,7 +451,8 @@ export class Order {
   }
 
   private byRank(): Parked[] {
-    return [...this.parked.values()].flat().sort((a, b) => Number(a.place - b.place));
+    return [...this.parked.values()].flat()
+      .sort((a, b) => Number(a.place - b.place) || Number(baseOf(a.stream) - baseOf(b.stream)));
   }
 
   private sender(key: Hex): Correspondent {

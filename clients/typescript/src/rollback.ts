@@ -4,6 +4,7 @@ import { formatIdentity } from "./identity.js";
 import { type Place, type Position, Stream, streamID, type Word } from "./mail.js";
 import { quorum, witnesses } from "./quorum.js";
 import { Queue, recordsOf, type Store } from "./store.js";
+import type { Verifier } from "./verifier.js";
 import { decode, encode, type Hex, struct, time } from "./wire.js";
 
 /**
@@ -72,6 +73,13 @@ export class Heads {
   }
 }
 
+/** For how many key lifetimes after a refounding lost members are expected back: a day, by default. */
+const handInLifetimes = 4;
+
+/** Returns until when they are, for the client's section. That is long past unless it was founded again. */
+export const handInEnds = ({ home, network }: Verifier): number =>
+  (home.refounded ?? -Infinity) + handInLifetimes * network.lifetime;
+
 /** The 30 s of the fourth promise. */
 const arrivalTime = 30_000;
 
@@ -109,13 +117,28 @@ export class Shortfalls {
     return Math.max((this.lacking.get(streamID(stream)) ?? 0) - Date.now(), 0);
   }
 
-  /** Takes what the members have said of an acknowledged place, and returns its loss if that is certain by now. */
-  judge(heads: Heads, box: number, { stream, position: { number } }: Place): RollbackError | undefined {
+  /** Forgets what is known of a stream whose recorded chain is another than was read. */
+  forget(stream: Stream): void {
+    this.confirmed.delete(streamID(stream));
+    this.setLacking(stream, undefined);
+  }
+
+  /** Returns how far a quorum is known to have held a stream. */
+  held(stream: Stream): bigint {
+    return this.confirmed.get(streamID(stream)) ?? 0n;
+  }
+
+  /**
+   * Takes what the members have said of an acknowledged place, and returns its loss if that is certain by now.
+   * `held` is from before they were asked, since their words may be older than a later figure.
+   */
+  judge(heads: Heads, box: number, place: Place, held = this.held(place.stream)): RollbackError | undefined {
+    const { stream, position: { number } } = place;
     const [id, head] = [streamID(stream), heads.lost(box, number)];
     if (heads.holders(box, number) > 0) this.setLacking(stream, undefined);
     else if (head !== undefined && !this.lacking.has(id)) this.setLacking(stream, Date.now());
     if (head === undefined) return undefined;
-    const proved = heads.lost(box, this.confirmed.get(id) ?? 0n) !== undefined;
+    const proved = heads.lost(box, held) !== undefined;
     const overdue = Date.now() - (this.lacking.get(id) ?? Infinity) > arrivalTime;
     return proved || overdue ? new RollbackError(stream, head + 1n, number, true) : undefined;
   }

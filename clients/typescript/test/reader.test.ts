@@ -5,12 +5,16 @@ import { test, type TestContext } from "node:test";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
+import { Assembler } from "../src/assemble.js";
+import { bulkOver } from "../src/bulk.js";
+import { partSize, plaintextOf } from "../src/envelope.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, type Mail, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
 import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, start, Stream } from "../src/mail.js";
 import type { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
+import { sequelOf } from "../src/sequel.js";
 import { memoryStore } from "../src/store.js";
 import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
@@ -55,7 +59,7 @@ interface Call {
 }
 
 /** Returns an inbox whose members' Reads go to `serve`. */
-function inboxAt(t: TestContext, serve: (call: Call) => void): Inbox {
+function inboxAt(t: TestContext, serve: (call: Call) => void, store = memoryStore(), records = new Map()): Inbox {
   mockFetch(t, async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     if (url.endsWith("/Marks")) return nothingAcknowledged(body);
     const { pass, seen, device = "", salvage = false } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
@@ -86,11 +90,11 @@ function inboxAt(t: TestContext, serve: (call: Call) => void): Inbox {
   t.after(() => closer.abort());
   const listed = () => roster.map((key, seat) => ({ key, api: `http://member${seat}` }));
   const section: Section = Object.assign(Object.create(Section.prototype), {
-    around: { network: { id: zeros }, nodes: [], store: memoryStore(), onTrouble() {}, closed: closer.signal },
+    around: { network: { id: zeros }, nodes: [], store, onTrouble() {}, closed: closer.signal },
     verifier: { home, network: { revisions: [{ anchors: [] }] } },
     turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
   });
-  return new Inbox(section, bob, new Map(), true, unlisted(true));
+  return new Inbox(section, bob, records, true, unlisted(true));
 }
 
 /** Reads until the wanted letter comes or so many seconds have passed, and returns how many it took. */
@@ -253,4 +257,103 @@ test("a silent member holds up only one drain", async (t) => {
   }
   assert.ok((await tenthsToDrain()) >= 10);
   assert.ok((await tenthsToDrain()) < 5);
+});
+
+const alice = new Identity();
+const rankAt = (time: number) => BigInt(time) * 1024n;
+
+/** Signs payloads in a stream of Alice's, after some messages. Their ranks rise from one, unless that is 0. */
+function chainOf(nonce: number, from: bigint, before: Message[], payloads: Iterable<string | Uint8Array>): Message[] {
+  const stream = { sender: alice.key, recipient: bob.address, nonce: `0${nonce}`.repeat(8) };
+  const chain = [...before];
+  for (const text of payloads) {
+    const after = chain.length ? positionOf(zeros, chain.at(-1)!) : start;
+    const unsigned = { stream, after, payload: typeof text === "string" ? utf8(text) : text, salt: 0n };
+    const rank = from && from + rankAt(chain.length);
+    chain.push({ ...unsigned, rank, signature: alice.sign(messageDigest(zeros, positionOf(zeros, unsigned), rank)) });
+  }
+  return chain;
+}
+
+/** Returns a chain's messages after one number and up to another as a run, of a sequel unless the first is 0. */
+function runsOf(chain: Message[], base = 0, upTo = chain.length) {
+  if (upTo === base) return [];
+  const stream = base ? sequelOf(chain[0]!.stream, chain[base]!.after) : chain[0]!.stream;
+  const own = chain.slice(base, upTo).map((message, at) =>
+    ({ ...message, stream, after: at ? { ...message.after, number: BigInt(at) } : start }));
+  const claim = { box: "inbox" as const, stream, position: positionOf(zeros, own.at(-1)!), full: false, crowded: false };
+  const certificate = { signers: [0], joint: false, signatures: [zeros + zeros] };
+  const attestation = base64.encode(encode(Attestation, { claim, key: home, path: [], certificate }));
+  return [{ messages: own.map((message) => base64.encode(encode(Message, message))), attestation }];
+}
+
+/** Returns what restarts a reader, has it drain and acknowledge some runs, and gives the texts with their marks. */
+function restartingReader(t: TestContext) {
+  const store = memoryStore();
+  return async (...runs: ReturnType<typeof runsOf>): Promise<string[]> => {
+    const inbox = inboxAt(t, (call) => (call.say({ runs }), call.caughtUp()), store, await store.load());
+    const [assembler, texts] = [new Assembler(zeros, bulkOver(memoryStore(), new Map()), inbox.bindings), [] as string[]];
+    for await (const part of inbox.receive({ untilEmpty: true, signal: AbortSignal.timeout(25_000) })) {
+      const mail = await assembler.open(part);
+      if (!mail) continue;
+      const marks = (mail.lost ? ` after ${mail.lost} lost` : "") + (mail.late ? " late" : "");
+      texts.push(new TextDecoder().decode(mail.data) + marks);
+      await mail.acknowledge();
+    }
+    for (const { attestation } of runs) {
+      assert.ok(inbox["acknowledged"](decode(Attestation, base64.decode(attestation)).claim), "mail stays behind");
+    }
+    return texts;
+  };
+}
+
+test("a reader is told of a gap and of late mail, and gets each message once", async (t) => {
+  const [base, texts] = [4, [..."123456"]];
+  const chain = chainOf(1, rankAt(Date.now()), [], texts);
+  for (let had = 0; had < texts.length; had++) {
+    for (let back = had; back <= texts.length; back++) {
+      const [read, behind] = [restartingReader(t), texts.slice(Math.max(had, base))];
+      if (had < base) behind[0] += ` after ${base - had} lost`;
+      assert.deepEqual(await read(...runsOf(chain, 0, had)), texts.slice(0, had));
+      assert.deepEqual(await read(...runsOf(chain, base)), behind);
+      const late = texts.slice(had, Math.min(back, base)).map((text) => `${text} late`);
+      assert.deepEqual(await read(...runsOf(chain, 0, back)), late);
+    }
+  }
+});
+
+test("mail that returns before its reader is in order, whatever its ranks", async (t) => {
+  for (const [first, second] of [[1n << 20n, 1n << 21n], [0n, 0n], [1n << 21n, 1n << 20n]]) {
+    const chain = chainOf(1, second!, chainOf(1, first!, [], "12345"), "678");
+    const runs = [...runsOf(chain, 7), ...runsOf(chain, 5, 7), ...runsOf(chain, 0, 6)];
+    assert.deepEqual(await restartingReader(t)(...runs), [..."12345678"]);
+  }
+});
+
+test("a file that a gap has divided arrives whole", async (t) => {
+  const envelope = { size: 4 * partSize, type: "", name: "", sent: undefined, answers: undefined, deadline: undefined, confirm: false };
+  const parts = [0, 1, 2, 3].map((index) => plaintextOf({ envelope, index, data: utf8("x".repeat(partSize)) }));
+  const chain = chainOf(1, rankAt(Date.now()), [], parts);
+  const texts = await restartingReader(t)(...runsOf(chain, 2), ...runsOf(chain, 0, 3));
+  assert.deepEqual(texts.map(({ length }) => length), [envelope.size]);
+});
+
+test("mail of an earlier stream that returns is late", async (t) => {
+  const [read, now] = [restartingReader(t), Date.now()];
+  assert.deepEqual(await read(...runsOf(chainOf(1, rankAt(now), [], "4"))), ["4"]);
+  const [lost, passing] = [chainOf(2, rankAt(now - 3_600_000), [], "12"), chainOf(3, rankAt(now - 1000), [], "c")];
+  assert.deepEqual(await read(...runsOf(lost), ...runsOf(passing)), ["1 late", "2 late", "c"]);
+});
+
+test("a reader goes on in the recorded chain", async (t) => {
+  const chain = chainOf(1, 0n, [], "12345");
+  for (let shared = 0; shared < chain.length; shared++) {
+    for (let length = shared + 1; length <= 7; length++) {
+      const [read, rivals] = [restartingReader(t), [..."abcdefg"].slice(shared, length)];
+      const recorded = runsOf(chainOf(1, 0n, chain.slice(0, shared), rivals));
+      await read(...runsOf(chain));
+      assert.deepEqual(await read(...recorded), rivals);
+      assert.deepEqual(await read(...recorded), []);
+    }
+  }
 });

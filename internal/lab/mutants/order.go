@@ -178,7 +178,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a reader takes streams as they come",
-			order, "letter.Message.Rank == 0 ||", "true ||",
+			order, "passed || unordered ||", "true ||",
 			client("CannotReorder"), "read .*, want",
 		},
 		{

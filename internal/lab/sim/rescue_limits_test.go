@@ -87,14 +87,24 @@ func TestRescue(t *testing.T) {
 		s.finish()
 	})
 	// The survivors were off while the others gave receipts, so only the lost members hold that mail.
-	attempt(t, "LostMembersHandInMail", func(t *testing.T) {
+	handIn := func(t *testing.T, read bool) {
 		s := smallStricken(t)
+		// If both ends have forgotten mail that was read, its sender is told of a rollback before more is accepted.
+		s.streams = slices.DeleteFunc(s.streams, func(stream *Stream) bool { return read && stream.from == stream.to })
 		victim := s.victim()
 		lost := s.ordinary(victim)[:5]
 		isLost := func(n *Node) bool { return slices.Contains(lost, n) }
 		survivors := slices.DeleteFunc(s.ledger.members(s.key(victim).Key), isLost)
 		away := s.Partition(survivors...)
 		s.exchange(Deadline)
+		for _, app := range s.apps {
+			if read {
+				done := false
+				app.startReading(&reading{acknowledges: 1, done: func(error) { done = true }}, true)
+				s.Await("the drain", time.Minute, func() bool { return done })
+				s.Run(5 * time.Second)
+			}
+		}
 		outage := s.PowerOff(lost...)
 		s.Kill(survivors...).For(time.Minute)
 		away.For(time.Minute)
@@ -109,7 +119,9 @@ func TestRescue(t *testing.T) {
 		s.Run(3 * time.Minute)
 		s.exchange(Deadline)
 		s.finish()
-	})
+	}
+	attempt(t, "LostMembersHandInMail", func(t *testing.T) { handIn(t, false) })
+	attempt(t, "LostMembersHandInWhatWasRead", func(t *testing.T) { handIn(t, true) })
 	attempt(t, "OneSurvivorAndNewcomers", func(t *testing.T) {
 		s := smallStricken(t)
 		victim := s.victim()

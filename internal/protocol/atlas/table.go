@@ -1,6 +1,8 @@
 package atlas
 
 import (
+	"fmt"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/mail"
@@ -17,9 +19,14 @@ func (a *Atlas) Admits(attestation *mail.Attestation) error {
 	return a.doubtful(key, attestation)
 }
 
-// evident is certified for the far end's evidence, which may be a neighbour's in place of the source's.
+// evident is certified for the far end's evidence. A neighbour or the destination may make that in the source's place.
 func (a *Atlas) evident(key chain.Trusted, attestation *mail.Attestation) error {
-	if attestation.ByNeighbour() {
+	switch {
+	case attestation.ByDestination():
+		return attestation.CheckNeighbour(a.env.Net, key)
+	case attestation.Stream.IsSequel(), attestation.Advises():
+		return fmt.Errorf("%w: no box takes such a claim", chain.ErrInvalid)
+	case attestation.ByNeighbour():
 		return attestation.CheckNeighbour(a.env.Net, key)
 	}
 	return a.certified(key, attestation)

@@ -98,14 +98,17 @@ func CursorAt(stream mail.Stream, number uint64) Cursor {
 // Code implements the canonical encoding.
 func (m *Cursor) Code(c *wire.Coder) {
 	m.Stream.Sender.Code(c)
-	c.Fixed(m.Stream.Nonce[:])
+	m.Stream.CodeNonce(c)
 	c.Uint(&m.Number)
 }
 
 // Compare orders cursors by their streams.
 func (m Cursor) Compare(other Cursor) int {
 	a, b := &m.Stream, &other.Stream
-	return cmp.Or(bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]))
+	return cmp.Or(
+		bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]),
+		cmp.Compare(a.Base.Number, b.Base.Number), bytes.Compare(a.Base.Hash[:], b.Base.Hash[:]),
+	)
 }
 
 // More says that the last Mail of the same call has been taken.

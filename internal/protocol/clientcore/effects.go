@@ -100,6 +100,10 @@ type Arrived struct {
 	Proof Proof
 	// Missed is how many of its sender's letters before it, at least, were acknowledged elsewhere and never yielded here.
 	Missed uint64
+	// Lost is how many letters directly before it have had receipts, and have not come. Late marks one that comes
+	// after a later one of its sender's.
+	Lost uint64
+	Late bool
 	// Unchecked says that no quorum could be asked whether it was acknowledged, or follows others.
 	Unchecked bool
 	// Skips are those in its own stream, as far as they are not saved. An Ack hands them to a later machine.

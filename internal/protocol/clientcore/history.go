@@ -20,7 +20,6 @@ const aheadTime = 30 * time.Second
 // history is what an identity has learnt of its earlier clients, and the clock of its ranks. It is never saved, since
 // records may be old.
 type history struct {
-	asking *scope // nil unless Connect has asked
 	// awaited is nil until a quorum has answered. It has the recipients to whom mail may then have been on its way.
 	awaited map[address.Address]bool
 	floor   uint64 // is above the ranks of other clients, as far as they are known
@@ -74,21 +73,30 @@ func (m *Machine) historyTally(id *Identity, roster quorum.Roster, floor uint64)
 
 // askHistories spares the first messages of the identities that are new their questions.
 func (m *Machine) askHistories() {
+	if m.asking == nil {
+		m.asking = map[*Identity]*scope{}
+	}
 	for _, id := range m.unasked {
 		if !id.history.known() {
 			q := call.Question{Box: mail.Outbox, Floor: id.history.tick(m.now)}
 			newTally := func(roster quorum.Roster) tally { return m.historyTally(id, roster, q.Floor) }
-			id.history.asking = m.briefly(nil)
-			m.quorumRead(id.history.asking, id, q, newTally, func() {})
+			m.asking[id] = new(scope)
+			m.set(new(timer.Timer), m.asking[id], aheadTime, func() { m.stopAsking(id) })
+			m.quorumRead(m.asking[id], id, q, newTally, func() {})
 		}
 	}
 	m.unasked = nil
 }
 
-func (m *Machine) forgetHistory(id *Identity) {
-	if id.history.asking != nil {
-		m.end(id.history.asking)
+func (m *Machine) stopAsking(id *Identity) {
+	if asking := m.asking[id]; asking != nil {
+		m.end(asking)
+		delete(m.asking, id)
 	}
+}
+
+func (m *Machine) forgetHistory(id *Identity) {
+	m.stopAsking(id)
 	m.unasked = slices.DeleteFunc(m.unasked, func(other *Identity) bool { return other == id })
 }
 

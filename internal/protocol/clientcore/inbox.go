@@ -26,6 +26,11 @@ type cursor struct {
 	confirmed      uint64        // so far a quorum is known to have held the stream
 	untold         bool          // the section is yet to be told of acked
 	reminded       bool          // a member had not heard of acked, so the others may not have either
+	contested      bool          // members may hold a rival of what has been yielded
+	rank           uint64        // the highest that has been yielded
+	trail          trail         // up to yielded
+	forsaken       trail         // of letters that were yielded, and whose rivals have been recorded
+	parted         mail.Position // is the last position before those
 }
 
 // done returns how far the device needs the stream no longer.
@@ -42,7 +47,8 @@ type inbox struct {
 	identity *Identity
 	cursors  map[mail.Stream]cursor
 	senders  map[quorum.PublicKey]*correspondent
-	missed   uint64 // the highest that a CountMissed has given
+	missed   uint64                        // the highest that a CountMissed has given
+	sequels  map[mail.Stream][]mail.Stream // by their original stream
 	// unconfirmed are the streams whose acknowledgements no quorum is known to have on disk.
 	unconfirmed map[mail.Stream]bool
 	lacking     map[mail.Stream]time.Time // since when no member has held the acknowledged letter of some of those
@@ -64,6 +70,7 @@ func (m *Machine) inboxOf(id *Identity) *inbox {
 		id.inbox = &inbox{
 			m: m, identity: id, cursors: map[mail.Stream]cursor{}, senders: map[quorum.PublicKey]*correspondent{},
 			unconfirmed: map[mail.Stream]bool{}, salvaged: map[mail.Stream]mail.Position{},
+			sequels: map[mail.Stream][]mail.Stream{},
 			lacking: map[mail.Stream]time.Time{}, list: listCheck{next: map[mail.Stream]mail.Position{}},
 		}
 		if id.Acking == AsListed {
@@ -82,6 +89,7 @@ func (in *inbox) restore(r Record) error {
 		at.confirmed, in.unconfirmed[stream] = 0, true
 	}
 	in.cursors[stream] = at
+	in.noteSequel(stream)
 	in.sender(stream.Sender).passed += saved.acked.Number
 	return err
 }
@@ -109,6 +117,7 @@ func (in *inbox) advance(letter *Signed) (missed uint64, fresh bool) {
 	if letter.Position.Number <= at.yielded.Number {
 		return 0, false
 	}
+	at.trail, at.rank = at.trail.extended(at.yielded.Number, letter.Position), max(at.rank, letter.Message.Rank)
 	missed, at.yielded = letter.Position.Number-at.yielded.Number-1, letter.Position
 	if missed > 0 {
 		at.skips = append(at.skips, Skip{letter.Message.After.Number - missed, letter.Message.After.Number})
@@ -292,6 +301,7 @@ func (in *inbox) ackOne(stream mail.Stream, position mail.Position) {
 	}
 	in.cursors[stream] = at
 	in.saveCursor(stream)
+	in.saveTrail(stream)
 	in.tellSoon(stream)
 }
 
@@ -342,6 +352,9 @@ func (in *inbox) tell() {
 				}
 				if gaps >= len(in.m.section.members) {
 					err = nil // none of them holds that mail, and one that comes to serve it is reminded
+					for _, stream := range streams {
+						in.readWhole(stream) // they may hold a rival
+					}
 				}
 				done(err)
 			})

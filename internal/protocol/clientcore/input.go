@@ -116,6 +116,7 @@ func (in Submit) apply(*Machine) {
 func (in Ack) apply(m *Machine) {
 	if in.Proof == BySection {
 		m.inboxOf(in.Identity).ack(in.Stream, in.Position, in.InStream, in.Skips)
+		m.inboxOf(in.Identity).ackRepeats(in.Stream)
 	}
 }
 

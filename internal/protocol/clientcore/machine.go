@@ -66,7 +66,7 @@ type Identity struct {
 	Owner  any // for the driver's use
 
 	inbox    *inbox // nil until it has read something
-	lastPass time.Time
+	lastPass int64  // in Unix milliseconds
 	history  history
 }
 
@@ -74,11 +74,12 @@ func (id *Identity) address() address.Address { return mail.AddressOf(id.Secret.
 
 // pass signs a pass for a node. No two of an identity's have the same time, since a node lets each open only one Read.
 func (m *Machine) pass(id *Identity, node quorum.PublicKey) mail.Pass {
-	id.lastPass = timer.Later(chain.Millis(m.now), id.lastPass.Add(time.Millisecond))
-	if id.lastPass.Sub(m.now) > m.network.Params.Skew/4 { // the clock was set back, or passes are made faster than it ticks
-		id.lastPass = chain.Millis(m.now)
+	id.lastPass = max(m.now.UnixMilli(), id.lastPass+1)
+	// The clock may have been set back, or passes may be made faster than it runs.
+	if time.UnixMilli(id.lastPass).Sub(m.now) > m.network.Params.Skew/4 {
+		id.lastPass = m.now.UnixMilli()
 	}
-	return mail.NewPass(m.network, id.Secret, node, id.lastPass)
+	return mail.NewPass(m.network, id.Secret, node, time.UnixMilli(id.lastPass))
 }
 
 // Pass signs a pass for a call that the driver makes itself.
@@ -102,7 +103,9 @@ type Machine struct {
 	section   section
 	sender    sender
 	rounds    rounds
-	rollbacks int // counts the outgoing streams that have been found rolled back
+	asking    map[*Identity]*scope   // for their histories
+	toldGaps  map[mail.Stream]uint64 // the end of the latest that has been reported, of outgoing streams
+	rollbacks int32                  // counts the outgoing streams that have been found rolled back
 	// unasked are the identities that have been restored since the last Connect.
 	unasked []*Identity
 }
@@ -144,6 +147,11 @@ func (m *Machine) Restore(id *Identity, saved []Record) ([]*Stream, error) {
 	}
 	for r := range inTable(saved, tableLacking) {
 		if err := m.inboxOf(id).restoreLacking(r); err != nil {
+			return nil, err
+		}
+	}
+	for r := range inTable(saved, tableTrail) {
+		if err := m.inboxOf(id).restoreTrail(r); err != nil {
 			return nil, err
 		}
 	}
@@ -197,6 +205,8 @@ const (
 	tableMissed  = 'n' // by sender: how many of its letters were skipped, and how many have been reported as missed
 	tableLacking = 'l' // by incoming stream: since when no member has held the letter that is acknowledged
 	tableDevice  = 'p' // the latest place in the list of devices, which is not signed for until a quorum confirms it
+	tableTrail   = 't' // by incoming stream: the fingerprints and ranks of its latest acknowledged letters
+	tableEarlier = 'e' // by recipient: a finished stream about whose receipts the section is yet to be asked
 	tableCursor  = 'r' // by incoming stream: how far it is acknowledged, and whether a quorum has that
 )
 

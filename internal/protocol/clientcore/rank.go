@@ -64,6 +64,7 @@ func (s *Stream) follow() {
 		s.m.save(s.identity, s.before.headKey(), nil)
 		if earlier := s.before.receipted(); s.earlier == nil && earlier.number > 0 {
 			s.earlier = &earlier
+			s.m.save(s.identity, s.earlierKey(), wire.Encode(s.earlier))
 		}
 	}
 	if s.before != nil {
@@ -139,6 +140,7 @@ func (s *Stream) askRank() {
 		c.heard.repeat(s.m.historyTally(s.identity, c.heard.roster, question.Floor))
 		s.ranking, s.trouble, s.earlier = nil, nil, nil
 		if len(asked) > 1 {
+			s.m.save(s.identity, s.earlierKey(), nil)
 			s.reportLoss(said, 1, asked[1])
 		}
 		// Messages that cannot move are offered first, which mends an outbox that alone has forgotten.
@@ -237,6 +239,9 @@ func (s *Stream) signAbove(above uint64, waited bool) {
 		if above < least && !waited {
 			s.m.section.demote(s.refuser, errNotOutranked)
 		}
+	}
+	if s.m.rollbacks > 0 || s.m.trust.awaitsHandIn() != nil {
+		least = max(least, s.identity.history.tick(s.m.now)) // mail that the section has lost may yet return
 	}
 	first.SetRank(s.m.network, s.identity.Secret, max(above+step, least)|1)
 	s.identity.history.raise(first.Rank)

@@ -141,7 +141,7 @@ func (r *reader) seen() (seen call.Seen) {
 		// A stream that has come further is always named, or each member would begin a long file again.
 		at := r.cursors[stream]
 		left := (r.readingAs().Shared() || at.reminded) && r.verifiedTo(stream) == at.acked
-		if !left && len(seen) < call.MaxSeen {
+		if !left && !at.contested && len(seen) < call.MaxSeen {
 			seen = append(seen, call.CursorAt(stream, r.verifiedTo(stream).Number))
 		}
 	}
@@ -242,6 +242,7 @@ func (r *reader) takeNews() {
 // take yields or parks a verified letter, and reports whether it was new.
 func (r *reader) take(letter *Signed, others uint64) bool {
 	stream := letter.Message.Stream
+	r.noteSequel(stream)
 	acked, recalled := r.recalled[stream]
 	if letter.Position.Number <= acked {
 		r.ackAgain(stream, letter.Position)
@@ -253,14 +254,22 @@ func (r *reader) take(letter *Signed, others uint64) bool {
 	if r.hurried() {
 		return r.passOver(letter)
 	}
+	place := r.place(letter)
 	skipped, fresh := r.advance(letter)
 	if fresh {
 		r.haste.feed(stream.Sender)
 		r.expectRecording(stream)
 		unchecked := r.unchecked || r.identity.Recall && !recalled
 		missed := r.sender(stream.Sender).yielded(letter, skipped, acked)
+		if place.repeat {
+			r.ackRepeats(stream)
+			return true
+		}
 		r.wanted, r.task.trouble = false, nil
-		r.m.report(Arrived{r.task, *letter, BySection, missed, unchecked, r.cursors[stream].skips})
+		r.m.report(Arrived{
+			Task: r.task, Signed: *letter, Proof: BySection, Missed: missed, Lost: place.lost, Late: place.late,
+			Unchecked: unchecked, Skips: r.cursors[stream].skips,
+		})
 	}
 	return fresh
 }
@@ -318,7 +327,9 @@ func (s *subscription) hear(event call.Event, err error) {
 	}
 	switch e := event.(type) {
 	case call.Mail:
-		s.r.remind(&s.scope, s.member, e.Runs, func() { s.open(e.Runs) })
+		s.followRivals(e.Runs, func() {
+			s.r.remind(&s.scope, s.member, e.Runs, func() { s.open(e.Runs) })
+		})
 	case call.CaughtUp:
 		s.tell(&news{kind: newsCaughtUp, serving: e.Serving, withheld: e.Withheld})
 	default:

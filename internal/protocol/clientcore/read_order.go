@@ -57,7 +57,7 @@ func (r *reader) verifiedTo(stream mail.Stream) mail.Position {
 	return r.cursors[stream].yielded
 }
 
-// early reports whether a letter must wait. One without a rank never starts a flight.
+// early reports whether a letter must wait. One without a rank starts a flight only if it starts a sequel.
 // One that follows mail which was passed over is passed over too, or that would not be served again.
 func (r *reader) early(letter *Signed, others uint64) bool {
 	stream, number := letter.Message.Stream, letter.Position.Number
@@ -65,7 +65,8 @@ func (r *reader) early(letter *Signed, others uint64) bool {
 		return number >= flights[0].first
 	}
 	_, passed := r.haste.passed[stream]
-	if passed || letter.Message.Rank == 0 || r.isSettled(stream, others) {
+	unordered := letter.Message.Rank == 0 && (!stream.IsSequel() || number > 1)
+	if passed || unordered || r.isSettled(stream, others) {
 		return false
 	}
 	cleared := r.cleared[stream]
@@ -126,7 +127,7 @@ func (r *reader) shed() {
 func (r *reader) byRank() []*parked {
 	all := slices.Concat(slices.Collect(maps.Values(r.parked))...)
 	slices.SortFunc(all, func(a, b *parked) int {
-		return cmp.Or(cmp.Compare(a.place, b.place), compareStreams(a.stream, b.stream))
+		return cmp.Or(cmp.Compare(a.place, b.place), compareStreams(a.stream, b.stream), cmp.Compare(a.first, b.first))
 	})
 	return all
 }
@@ -143,6 +144,7 @@ func (r *reader) age() {
 // of lower rank, and then goes on. If one has been dropped or passed over, its sender's later ones wait for the drain that brings it again.
 func (r *reader) unpark(then func(unfinished bool)) {
 	due, stopped := map[quorum.PublicKey]uint64{}, map[quorum.PublicKey]bool{}
+	r.holdSequels()
 	all := r.byRank()
 	for _, p := range all {
 		due[p.stream.Sender] = max(due[p.stream.Sender], p.due)

@@ -58,7 +58,9 @@ func (in *inbox) store(t *Task, q call.Question, streams []mail.Stream) {
 		in.m.end(asking)
 		in.confirm(t, left)
 	}
+	var confirmed []uint64
 	for _, ack := range q.Acks {
+		confirmed = append(confirmed, in.cursors[ack.Stream].confirmed)
 		reached := call.Number(ack.Position.Number)
 		if wait := in.expected(ack.Stream); wait > 0 {
 			reached = 0
@@ -69,7 +71,7 @@ func (in *inbox) store(t *Task, q call.Question, streams []mail.Stream) {
 	var tallied *storeTally
 	newTally := func(roster quorum.Roster) tally {
 		tallied = &storeTally{
-			inbox: in, acks: q.Acks, reached: q.Reached,
+			inbox: in, acks: q.Acks, reached: q.Reached, confirmed: confirmed,
 			said: newHeads(roster, len(q.Acks)), stored: map[quorum.PublicKey][]call.Number{},
 		}
 		return tallied.add
@@ -155,6 +157,11 @@ func (r *reader) question(b *batch) call.Question {
 			r.recalled[a.Stream] = 0
 		default:
 			q.Streams, q.Reached = append(q.Streams, a.Stream), append(q.Reached, 0)
+		}
+	}
+	for _, stream := range q.Streams { // or what was acknowledged before a gap would count as lost
+		if len(q.Streams) < call.MaxMarks && stream.IsSequel() && !slices.Contains(q.Streams, stream.Original()) {
+			q.Streams, q.Reached = append(q.Streams, stream.Original()), append(q.Reached, 0)
 		}
 	}
 	return q

@@ -26,8 +26,10 @@ type storeTally struct {
 	*inbox
 	acks    []mail.Ack
 	reached []call.Number // 0 for a letter that is expected, and so cannot be lost yet
-	said    *heads
-	stored  map[quorum.PublicKey][]call.Number
+	// confirmed is how far a quorum had held each stream before the question. Words may be older than a later figure.
+	confirmed []uint64
+	said      *heads
+	stored    map[quorum.PublicKey][]call.Number
 }
 
 func (t *storeTally) add(from quorum.PublicKey, word *call.Word) bool {
@@ -71,7 +73,7 @@ func (t *storeTally) watch(i int) {
 
 func (t *storeTally) isLost(i int) bool {
 	ack := &t.acks[i]
-	_, proved := t.said.lost(i, min(t.cursors[ack.Stream].confirmed, ack.Position.Number))
+	_, proved := t.said.lost(i, min(t.confirmed[i], ack.Position.Number))
 	_, short := t.said.lost(i, ack.Position.Number)
 	since, lacking := t.lacking[ack.Stream]
 	return proved || short && lacking && t.m.now.Sub(since) > arrivalTime
@@ -93,7 +95,8 @@ func (t *storeTally) conclude() {
 // signServed acknowledges the runs that end before their cursors. If that is all that is left of their streams, it would be served for ever.
 func (in *inbox) signServed(runs []call.Run) (acks []mail.Ack) {
 	for i := range runs {
-		if a := &runs[i].Attestation; a.Position.Number < in.cursors[a.Stream].acked.Number {
+		a := &runs[i].Attestation
+		if a.Position.Number < in.cursors[a.Stream].acked.Number && !in.reader.differs(a.Stream, a.Position) {
 			acks = append(acks, in.identity.Device.Ack(in.m.network, in.identity.Secret, a.Stream, a.Position))
 		}
 	}

@@ -19,6 +19,8 @@ type correspondent struct {
 	missed  uint64 // letters, as far as is known
 	saved   gaps
 	unacked []stretch
+	// top is the highest rank that has been yielded, and ackedTop what that was when last all were acknowledged.
+	top, ackedTop uint64
 }
 
 // gaps are letters of one sender's that were acknowledged elsewhere. Both counts only grow.
@@ -69,6 +71,7 @@ func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (misse
 	c.passed, c.skipped = c.passed+skipped+1, c.skipped+skipped
 	c.missed = max(c.missed+min(skipped, letter.Message.After.Number-recalled), c.skipped)
 	missed, c.told = c.missed-c.told, c.missed
+	c.top = max(c.top, letter.Message.Rank)
 	adds := gaps{skipped, missed}
 	if last := len(c.unacked) - 1; last >= 0 && c.unacked[last].stream == letter.Message.Stream && adds == (gaps{}) {
 		c.unacked[last].end = letter.Position
@@ -103,14 +106,17 @@ func (in *inbox) inherit(stream mail.Stream, position mail.Position, skips []Ski
 	adds.told = min(adds.skipped, beyond(c.skipped, c.told))
 	c.missed, c.told = max(c.missed, c.skipped), c.told+adds.told
 	c.unacked = append(c.unacked, stretch{stream, after, position, adds})
-	at.yielded = position
+	in.noteSequel(stream)
+	at.trail, at.yielded = at.trail.extended(after, position), position
 	in.cursors[stream] = at
 }
 
 // ack acknowledges a letter, and all that were yielded before it from its sender, or else only those in its stream.
 // In that case it may be one that only an earlier machine has yielded.
 func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, skips []Skip) {
-	if inStream && position.Number > in.cursors[stream].yielded.Number {
+	at := in.cursors[stream]
+	position = at.onChain(position)
+	if inStream && position.Number > at.yielded.Number {
 		in.inherit(stream, position, skips)
 	}
 	c := in.senders[stream.Sender]
@@ -121,9 +127,13 @@ func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, 
 	if last < 0 {
 		return
 	}
+	if latest := last == len(c.unacked)-1 && position == c.unacked[last].end; latest && (!inStream || last == 0) {
+		c.ackedTop = c.top
+	}
 	saved, left := c.saved, c.unacked[:0]
 	for i, s := range c.unacked[:last+1] {
-		if !inStream || s.stream == stream {
+		precedes := s.stream.Original() == stream.Original() && s.stream.Base.Number <= stream.Base.Number
+		if !inStream || precedes {
 			end := s.end
 			if i == last {
 				end = position

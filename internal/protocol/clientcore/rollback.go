@@ -1,9 +1,13 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -85,6 +89,34 @@ type receipted struct {
 	base, number uint64
 }
 
+// Code implements the canonical encoding.
+func (r *receipted) Code(c *wire.Coder) {
+	r.name.Code(c)
+	c.Uint(&r.base)
+	c.Uint(&r.number)
+}
+
+func (s *Stream) earlierKey() []byte { return kv.Key(tableEarlier, s.name.Recipient[:]) }
+
+// restoreEarlier has the first stream to each recipient that is yet to ask for its rank ask about the earlier one too.
+func restoreEarlier(streams []*Stream, saved []Record) error {
+	earlier := map[address.Address]*receipted{}
+	for record := range inTable(saved, tableEarlier) {
+		r := new(receipted)
+		if err := wire.Decode(record.Value, r); err != nil {
+			return err
+		}
+		earlier[r.name.Recipient] = r
+	}
+	for _, s := range streams {
+		if r := earlier[s.name.Recipient]; r != nil && s.unranked {
+			s.earlier = cmp.Or(s.earlier, r)
+			delete(earlier, s.name.Recipient)
+		}
+	}
+	return nil
+}
+
 // receipted counts nothing of a stream that was abandoned, whose position has no hash.
 func (s *Stream) receipted() receipted {
 	if s.delivered.Hash == (quorum.Hash{}) {
@@ -162,6 +194,18 @@ func (s *Stream) doubtful() int {
 		return i
 	}
 	return len(s.queue)
+}
+
+// reportGap tells the application, once, of a gap that a receipt names.
+func (s *Stream) reportGap(gap mail.Gap) {
+	if gap.Last <= s.m.toldGaps[s.name] {
+		return
+	}
+	if s.m.toldGaps == nil {
+		s.m.toldGaps = map[mail.Stream]uint64{}
+	}
+	s.m.toldGaps[s.name] = gap.Last
+	s.m.report(RolledBack{s.identity, mail.Outbox, s.name, gap.First, gap.Last, s.base, true})
 }
 
 // leaveGivenUp follows the word of the recipient's section that it has lost the stream's messages from a number on.

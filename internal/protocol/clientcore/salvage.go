@@ -303,7 +303,7 @@ func (s *salvager) takeFind() {
 			s.seen = append(s.seen, stream)
 		}
 		f.runs[0], s.salvaged[stream], s.wanted = letters[1:], letter.Position, false
-		s.m.report(Arrived{s.task, letter, BySender, 0, true, nil})
+		s.m.report(Arrived{Task: s.task, Signed: letter, Proof: BySender, Unchecked: true})
 		return
 	}
 	s.finds[0], s.finds = nil, s.finds[1:]

@@ -35,7 +35,7 @@ type Stream struct {
 	queue     []queued // all after delivered
 	bytes     int      // of their payloads
 	held      int      // how many of them, the last, wait for a Release
-	outlasted int      // of the machine's rollbacks, at its last receipt or question
+	outlasted int32    // of the machine's rollbacks, at its last receipt or question
 	abandoned bool
 	givenUp   bool     // by an earlier client, and no Resume has been tried
 	doubted   bool     // another copy of its sender seems to have gone on in it
@@ -89,6 +89,9 @@ func (m *Machine) restoreStreams(id *Identity, saved []Record) (streams []*Strea
 		s.push(Signed{message, position}, nil)
 	}
 	restoreGivenUp(streams, saved)
+	if err := restoreEarlier(streams, saved); err != nil {
+		return nil, err
+	}
 	for _, s := range streams {
 		s.follow()
 		m.sender.changed(s)
@@ -268,6 +271,7 @@ func (s *Stream) record(v *verified) bool {
 	if v.box == mail.Outbox {
 		return false
 	}
+	s.reportGap(a.Gap)
 	s.drop(int(number - s.delivered.Number))
 	s.delivered, s.doubted, s.outlasted = a.Position, false, s.m.rollbacks
 	s.saveHead()

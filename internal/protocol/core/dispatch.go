@@ -55,6 +55,10 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.path.recertified(from, m)
 	case *peer.Resend:
 		n.path.outbox.Resend(from, m)
+	case *peer.AskHashes:
+		n.path.outbox.AskHashes(from, m)
+	case *peer.Hashes:
+		n.path.outbox.Hashes(from, m)
 	case *peer.Short:
 		n.path.closing.Short(from, m)
 	case *peer.AskClose:

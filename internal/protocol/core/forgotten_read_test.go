@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -93,6 +94,50 @@ func TestARivalOfReadMailThatFewRememberIsNotAccepted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inventedAck revives a network in which a liar has reported an inbox at an invented position, with a certificate under
+// the source's expired key. The recipient has acknowledged that position, as it would to discard mail. The source has
+// accepted a third message.
+func inventedAck(t *testing.T) (*network, *writer) {
+	w := restoringNetwork(t, 1, 9)
+	home, far, s := w.nodes[:9], w.nodes[9:], w.writer(0)
+	w.run(10 * time.Second)
+	stop(w.nodes)
+	messages := s.write(2, 1)
+	w.record(far, &s, messages)
+	messages = append(messages, s.write(1, 1)...)
+	later := s
+	messages = append(messages, later.write(1, 1)...)
+	for _, n := range home {
+		w.keep(n, s, messages, 2, 3, 3)
+	}
+	invented := s
+	invented.at = mail.Position{Number: 100, Hash: [32]byte{1}}
+	update := stream.Update{Box: mail.Inbox, Stream: s.stream}
+	update.Attestation = w.attest(mail.Outbox, &invented)
+	update.Ack = new(mail.NewAck(w.Network, application("recipient", 3), s.stream, invented.at))
+	_, err := stream.Open(w.Network, far[0].store).Apply(&update, invented.at)
+	w.must("the liar's inbox", err)
+	w.run(7 * time.Hour)
+	w.revive()
+	for range 3 {
+		w.run(3 * time.Minute)
+		w.reviveAll()
+	}
+	return w, &s
+}
+
+func TestAnInventedAckGetsNoReceipt(t *testing.T) {
+	t.Parallel()
+	w, s := inventedAck(t)
+	for _, n := range w.nodes[:9] {
+		if e := w.box(n, mail.Outbox, s); e.Head != s.at {
+			t.Errorf("a member of the source has dropped accepted mail, for a receipt of message %d", e.Released.Number)
+		}
+	}
+	stuck := w.box(w.nodes[0], mail.Outbox, s).Held() > 0
+	knownbug.Expect(t, "RV4", "has no receipt", knownbug.If(stuck, "the accepted message has no receipt"))
 }
 
 // The member has messages 3 to 6 as unverified, and the recipient has acknowledged the fourth.

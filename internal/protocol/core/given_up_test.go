@@ -19,16 +19,24 @@ func TestAMinorityOfLiarsAndOldDisksHasNoStreamGivenUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		oldDisks int
 		givenUp  bool
-	}{"one old disk": {1, false}, "a minority": {4, false}, "control, a majority": {5, true}} {
+		sequel   bool // the liar asks for the gap to be passed over
+	}{
+		"one old disk": {1, false, false}, "a minority": {4, false, false}, "control, a majority": {5, true, false},
+		"a sequel, and a minority": {4, false, true}, "control, a sequel and a majority": {5, true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newRealNetwork(t, 1, 1)
 			s, far := w.writer(0), w.nodes[realSeats:]
 			liar, honest, holders := far[0], far[third:2*third+c.oldDisks], far[2*third+c.oldDisks:]
 			w.record(holders, &s, s.write(1, 1))
+			sequel := w.sequelItem(s, 1)
 			s.at = mail.ReleasedPosition(1)
 			item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: s.stream}, Position: mail.LostPosition(1)}
-			item.Attestation = w.attest(mail.Outbox, &s)
+			item.Attestation, item.Full = w.attest(mail.Outbox, &s), true
+			if c.sequel {
+				item = sequel
+			}
 			voters := map[*node]bool{}
 			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 				if is[*peer.Vote](m) && slices.Contains(honest, from) {

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -55,6 +56,7 @@ type node struct {
 	store   *kv.Memory
 	machine core.Machine // nil while it is down
 	wakeAt  time.Time
+	host    quota.Host    // from which its frames come; local if it is zero
 	waited  time.Duration // how long each frame waits for its CPU, as far as the machine is told
 	gauged  time.Time     // when it was last told how busy its machine is
 }
@@ -62,6 +64,13 @@ type node struct {
 type frame struct {
 	from, to quorum.PublicKey
 	data     []byte
+}
+
+func (w *network) hostOf(key quorum.PublicKey) (host quota.Host) {
+	if i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key == key }); i >= 0 {
+		host = w.nodes[i].host
+	}
+	return host
 }
 
 func secret(name ...any) *quorum.Secret {
@@ -234,7 +243,7 @@ func (w *network) run(d time.Duration) {
 			f := w.flying[0]
 			w.flying = w.flying[1:]
 			if i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.Key == f.to && n.machine != nil }); i >= 0 {
-				w.turn(w.nodes[i], core.Frame{From: f.from, Data: f.data, Waited: w.nodes[i].waited})
+				w.turn(w.nodes[i], core.Frame{From: f.from, Host: w.hostOf(f.from), Data: f.data, Waited: w.nodes[i].waited})
 			}
 			continue
 		}

@@ -46,6 +46,39 @@ func TestARecountProvesWhatWasDeliveredAtANumber(t *testing.T) {
 	}
 }
 
+// Each member is cut off for one message, and learns only its receipt. One of them then lies about the hashes.
+func TestARecountJoinsTheMembersHashes(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	s, home := w.writer(0), w.nodes[:seats]
+	first := s.write(1, 10)
+	want := s.at
+	w.must("the first message", w.try(first))
+	for i, absent := range home {
+		w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { return from != absent && to != absent.Key }
+		id := w.call(home[(i+1)%seats], call.Send{Messages: s.write(2, 10)})
+		w.run(10 * time.Second)
+		w.must("a later message", w.outcome(id))
+		w.pass = nil
+		w.run(5 * time.Minute)
+	}
+	for i, member := range home {
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			told, lies := m.(*peer.Hashes)
+			if lies = lies && from == home[(i+1)%seats] && len(told.Steps) > 0 && told.Steps[0].Content != (quorum.Hash{}); lies {
+				for i := range told.Steps {
+					told.Steps[i].Content, told.Steps[i].Position.Hash = quorum.Hash{}, quorum.Hash{1}
+				}
+				w.send(from.Key, to, told)
+			}
+			return !lies
+		}
+		if at, err := w.recount(member, first[0], chain.Known{}); err != nil || at != want {
+			t.Errorf("member %d proves %v: %v", i, at, err)
+		}
+	}
+}
+
 func TestARecountWaitsForARivalThatHasNoReceiptYet(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)

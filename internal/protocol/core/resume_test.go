@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/mail"
@@ -134,11 +133,18 @@ func TestResuming(t *testing.T) {
 }
 
 // A clone of a running sender asks for no grant. A reader may have had the sixth message on its certificate.
-func TestNoRivalOfACertifiedMessageGetsAReceipt(t *testing.T) {
+func TestTheAckOfAForgottenMessageDropsNoRivalOfIt(t *testing.T) {
 	t.Parallel()
 	w, clone := forgetTheSixth(t)
+	read := *clone
+	read.write(1, 1)
 	id := w.call(w.nodes[0], call.Send{Messages: clone.write(1, 2)})
 	w.run(time.Minute)
-	recorded := w.outcome(id) == nil && w.box(w.nodes[9], mail.Inbox, clone).Head == clone.at
-	knownbug.Expect(t, "RV3", "has a receipt", knownbug.If(recorded, "the rival has a receipt"))
+	w.answeredAt(id, clone.at)
+	ack := mail.NewAck(w.Network, application("recipient", 3), read.stream, read.at)
+	w.call(w.nodes[9], call.Acknowledge{Acks: []mail.Ack{ack}})
+	w.run(time.Minute)
+	if letters, complete := w.drain(w.nodes[9]); letters != 6 || !complete {
+		t.Errorf("a reader is served %d letters (and is told that those are all: %v)", letters, complete)
+	}
 }

@@ -22,9 +22,9 @@ const (
 func (d *Member) MaySignAgain() bool { return !d.Env.Cause.Overdrawn && d.recertifying < MaxReclaims }
 
 // AskAgain asks one member of the section at one end of a stream to sign again.
-func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail.Position) {
+func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail.Position, next ...mail.Header) {
 	self, signed := d.OwnContact()
-	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position}
+	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position, Next: next}
 	members, listed := d.Trust.Members(end)
 	if len(members) > 0 {
 		d.Relay.SendTo(end, m, members[d.Env.Rand.IntN(len(members))].Contact)

@@ -118,13 +118,21 @@ func (g *Giver) creditors() (owed []creditor) {
 			_, taken := g.answers[head.Ref].agreed(head.Roster)
 			seated := g.atlas.Settled() && head.Ref == g.atlas.Own().Ref && head.Roster.Has(g.env.Self.Key)
 			done := met[head.Ref] || taken || seated
-			if !done && head.Generation > sat.Generation && g.repair.Orphans.Owes(g.remainders[sat], head.Prefix) {
+			if !done && head.Generation > sat.Generation && g.hasFor(head, sat) {
 				owed = append(owed, creditor{head, sat})
 			}
 			met[head.Ref] = true
 		}
 	}
 	return owed
+}
+
+// hasFor reports whether the node may have anything from under a key that a successor lacks. One that was lately
+// founded again may lack even how far streams have been read.
+func (g *Giver) hasFor(head chain.Trusted, sat chain.Ref) bool {
+	key, known := g.atlas.Lookup(sat.ID)
+	leftOut := known && head.Refounded.After(key.Refounded) && g.env.Now.Before(head.HandInEnds(g.env.Net))
+	return leftOut || g.repair.Orphans.Owes(g.remainders[sat], head.Prefix)
 }
 
 // Owes reports whether any section has yet to take the node's mail.

@@ -28,6 +28,10 @@ type denials struct {
 
 // question asks a stream's source to confirm or deny a position. The caller comes again if it does neither.
 func (in *Inbox) question(stream mail.Stream, position mail.Position) {
+	if in.certifiesItself(stream, position) {
+		in.reclaim(stream, position)
+		return
+	}
 	if in.closed[stream] {
 		in.Repair.Orphans.Abandoned(stream, position, 0)
 		return

@@ -17,17 +17,22 @@ func (in *Inbox) RepeatReceipt(m *peer.Recertify) {
 	in.Env.Cause.Wasted += delivery.ResendWork
 	inbox := in.Ledger.Get(mail.Inbox, m.Stream)
 	head := inbox.Vouched() // if unverified mail follows, this much lets those who have witnessed the rest hand it back
-	if head.Number == 0 || inbox.Head.Number < m.Position.Number {
+	held := inbox.Head.Number >= m.Position.Number
+	if !held && !m.Stream.IsSequel() && in.Ledger.Sequels.Has(m.Stream, m.Position.Number) {
+		head, held = in.Ledger.Sequels.Furthest(m.Stream).Reach(), true
+	}
+	if head.Number == 0 || !held {
 		return
 	}
 	in.SignAgain(m, &round.Request{
 		Box: mail.Inbox, Stream: m.Stream, After: head.Number, Position: head, Evidence: in.liveEvidence(inbox), Everyone: true, Takeover: true,
+		Next: m.Next,
 	})
 }
 
 // liveEvidence returns the certificate of what an inbox has witnessed, for members that are behind, if that still counts.
 func (in *Inbox) liveEvidence(inbox *stream.Entry) *mail.Attestation {
-	if a := inbox.Attestation; a != nil && a.Position == inbox.Witnessed() && in.Atlas.Attested(a) == nil {
+	if a := inbox.Attestation; a != nil && a.Position == inbox.Witnessed() && in.Atlas.Storable(a) == nil {
 		return a
 	}
 	return nil
@@ -43,7 +48,10 @@ func (in *Inbox) receiptable(certificate *mail.Attestation) (mail.Position, *mai
 	if _, givenUp := certificate.Position.Lost(); givenUp {
 		return certificate.Position, certificate
 	}
-	inbox := in.Ledger.Get(mail.Inbox, certificate.Stream)
+	inbox := in.Ledger.Sequels.Furthest(certificate.Stream)
+	if inbox.Stream.IsSequel() {
+		return inbox.Reach(), nil
+	}
 	if in.Ledger.Holds(inbox, certificate.Position) || inbox.Vouched() != inbox.Head && certificate.Position.Number > inbox.Released.Number {
 		return certificate.Position, certificate
 	}

@@ -5,7 +5,7 @@
 //   - room.go tells a source whether there is room.
 //   - reclaim.go and disown.go ask a source about mail whose certificate has expired.
 //   - forgotten.go answers a source that has forgotten its receipts.
-//   - lost.go gives up a stream whose mail the section itself has lost.
+//   - lost.go notices mail that the section itself has lost, and sequel.go records what lies behind that.
 package inbox
 
 import (
@@ -31,7 +31,8 @@ type Inbox struct {
 	spread     spread
 	reclaims   map[reclaim]*reclaimed
 	gaps       map[mail.Stream]*gap
-	closed     map[mail.Stream]bool // by their sources, of those whose mail this node has set aside
+	extending  map[mail.Stream]func() // what follows the round for a stream's sequel, while one is under way
+	closed     map[mail.Stream]bool   // by their sources, of those whose mail this node has set aside
 }
 
 // New returns an Inbox that has no parcels.
@@ -40,7 +41,7 @@ func New(member *delivery.Member) *Inbox {
 		Member: member, spread: spread{sources: map[address.Prefix]bool{}},
 		arrived: map[parcelName]*arrival{}, cache: quota.NewPool[quorum.PublicKey](arrivedBytes, arrivedBytes/2, 0),
 		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
-		gaps: map[mail.Stream]*gap{},
+		gaps: map[mail.Stream]*gap{}, extending: map[mail.Stream]func(){},
 	}
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
 	return in

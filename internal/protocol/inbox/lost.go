@@ -5,17 +5,15 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/peer"
-	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // If all of a section's disks have gone back, a stream's next mail follows a gap that its source cannot fill.
-// That would hold up all its sender's mail to the recipient for ever. So the section gives the stream up:
+// A member that has met the same gap for gapFor asks the source to sign that the missing mail has had its receipt.
+// With that word the section records the mail behind the gap in a sequel (sequel.go).
 //
-//  1. A member that has met the same gap for gapFor asks the source to sign that the missing message has had its receipt.
-//  2. With that word, a quorum signs that it lacks the message. See round.considerLoss.
-//  3. That claim answers the next parcel. The source takes it as it does the receipt for a rival: it empties the
-//     outbox, and passes the claim to the sender. See outbox/lost.go for when it does.
+// If no mail lies behind the gap, a sender is asking for the receipt of lost mail. A quorum then signs that it lacks
+// that mail (round.considerLoss), and the source passes the claim to the sender.
 
 const (
 	// gapFor lets repair, or a member that is restarting with the mail, fill a gap first.
@@ -25,38 +23,68 @@ const (
 	gapKeptFor = 10 * time.Minute
 )
 
-// gap is mail that an inbox lacks, and that its source has not brought.
+// gap is mail that a stream's inboxes lack, and that its source has not brought.
 type gap struct {
-	first      uint64 // the number after the inbox's head
+	after      uint64 // how far the inboxes had come when it was first met
 	since, met time.Time
-	released   *mail.Attestation // the source's word, until it is used
+	released   *mail.Attestation // the source's latest word
 }
 
-// meetGap is for a parcel whose certified mail does not follow its inbox's.
-func (in *Inbox) meetGap(a *arrival, inbox *stream.Entry) {
-	now, first := in.Env.Now, inbox.Head.Number+1
-	g := in.gaps[a.Stream]
+// watchGap returns the gap of a stream, or nil if there are too many.
+func (in *Inbox) watchGap(name mail.Stream) *gap {
+	g, after := in.gaps[name], in.reached(name)
 	if g == nil && len(in.gaps) >= maxGaps {
+		return nil
+	}
+	if g == nil || g.after != after {
+		g = &gap{after: after, since: in.Env.Now}
+		in.gaps[name] = g
+	}
+	g.met = in.Env.Now
+	return g
+}
+
+// reached returns the number after which a stream's next mail is expected.
+func (in *Inbox) reached(name mail.Stream) uint64 {
+	furthest := in.Ledger.Sequels.Furthest(name)
+	return furthest.Stream.Base.Number + furthest.Head.Number
+}
+
+// meetGap is for a parcel whose certified mail follows none of its stream's inboxes.
+func (in *Inbox) meetGap(a *arrival, m *peer.Certified) {
+	g, now := in.watchGap(a.Stream), in.Env.Now
+	if g == nil || now.Sub(g.since) < gapFor || now.Before(in.Atlas.Own().HandInEnds(in.Env.Net)) {
 		return
 	}
-	if g == nil || g.first != first {
-		g = &gap{first: first, since: now}
-		in.gaps[a.Stream] = g
+	if len(m.Messages) == 0 {
+		if word := in.wordFor(a.Stream, g.after+1); word != nil {
+			in.attest(a, &peer.Certified{Attestation: *word}, g.after, nil)
+		}
+		return
 	}
-	g.met = now
-	switch {
-	case now.Sub(g.since) < gapFor || now.Before(in.Atlas.Own().HandInEnds(in.Env.Net)):
-	case g.released == nil:
-		in.reclaim(a.Stream, mail.ReleasedPosition(first))
-	default:
-		in.attest(a, &peer.Certified{Attestation: *g.released}, inbox.Head.Number, nil)
-		g.released = nil
+	if base := m.Messages[0].After; base.Number > g.after {
+		if word := in.wordFor(a.Stream, base.Number); word != nil {
+			in.extend(a, m, a.Stream.Sequel(base), word)
+		}
 	}
 }
 
-// takeReleased keeps a source's word, which has been checked, if it is the one that a gap awaits.
+// wordFor returns a source's live word that a message has had its receipt. If the node has none, it asks for one.
+func (in *Inbox) wordFor(name mail.Stream, number uint64) *mail.Attestation {
+	g, position := in.watchGap(name), mail.ReleasedPosition(number)
+	if g == nil {
+		return nil
+	}
+	if g.released != nil && g.released.Position == position && in.Atlas.Attested(g.released) == nil {
+		return g.released
+	}
+	in.reclaim(name, position)
+	return nil
+}
+
+// takeReleased keeps a source's word, which has been checked, if the node has asked for it.
 func (in *Inbox) takeReleased(word *mail.Attestation) {
-	if g := in.gaps[word.Stream]; g != nil && word.Position == mail.ReleasedPosition(g.first) {
+	if g := in.gaps[word.Stream]; g != nil && in.reclaims[reclaim{word.Stream, word.Position}] != nil {
 		g.released = word
 	}
 }

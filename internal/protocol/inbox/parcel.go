@@ -66,7 +66,7 @@ type issued struct {
 // Parcel takes a parcel that has reached this section. It is the leader's to record. But a member
 // that is offered one asks for it too after a while, which the source ignores if it has its receipt by then.
 func (in *Inbox) Parcel(packet *relay.Arrival, m *peer.Parcel) {
-	if m.Stream.Recipient != packet.To {
+	if m.Stream.Recipient != packet.To || m.Stream.IsSequel() {
 		return
 	}
 	own := packet.Passed || len(m.Messages) == 0 && in.recordsOffers()
@@ -138,7 +138,7 @@ func (in *Inbox) greet(a *arrival) {
 	if in.turnAway(a, a.Number) {
 		return
 	}
-	after := in.Ledger.Get(mail.Inbox, a.Stream).Head.Number
+	after := in.reached(a.Stream)
 	if len(a.Messages) > 0 {
 		after = a.Number
 	}
@@ -156,7 +156,7 @@ func (in *Inbox) Certified(from quorum.PublicKey, m *peer.Certified) {
 	if a == nil || a.presented == a.greetings || certificate.Box != mail.Outbox || certificate.Stream != a.Stream {
 		return
 	}
-	if certificate.Position.Closing() {
+	if certificate.Position.Closing() || a.Stream.IsSequel() {
 		return // it certifies no mail
 	}
 	a.presented++
@@ -213,13 +213,14 @@ func (in *Inbox) record(a *arrival, m *peer.Certified, proof *chain.Proof) {
 	case errors.Is(err, mail.ErrConflict) && inbox.Vouched() == inbox.Head && inbox.Head.Number > 0:
 		in.discard(a)
 		in.attest(a, m, before, proof) // its source has forgotten what the inbox holds
-	case len(m.Messages) == 0 && a.greetings == 1:
+	case in.continueSequel(a, m, messages):
+	case len(m.Messages) == 0 && a.greetings == 1 && !a.offer:
 		a.Messages = nil // they were spoilt on the way, or those before them were lost
 		in.greet(a)
 	default:
 		in.discard(a)
 		in.Repair.Nudge() // the source started at the last receipt, so it is this node that is behind
-		in.meetGap(a, inbox)
+		in.meetGap(a, m)
 	}
 }
 
@@ -227,14 +228,13 @@ func (in *Inbox) record(a *arrival, m *peer.Certified, proof *chain.Proof) {
 func (in *Inbox) attest(a *arrival, m *peer.Certified, before uint64, proof *chain.Proof) {
 	slot, certificate := stream.SlotOf(mail.Inbox, a.Stream), &m.Attestation
 	position, evidence := in.receiptable(certificate)
-	number := position.Number
-	if old, ok := in.receipts[slot]; ok && old.Position.Number >= number && old.Key == in.Atlas.Own().Ref {
+	if old, ok := in.receipts[slot]; ok && answers(old.Position, position) && old.Key == in.Atlas.Own().Ref {
 		in.sendReceipt(a, old.Attestation)
 		return
 	}
 	r := in.recordings[slot]
 	switch {
-	case r != nil && r.Position.Number >= number:
+	case r != nil && answers(r.Position, position):
 	case r != nil && !r.Proposed() && proof == nil:
 		r.Position, r.Evidence = position, evidence
 	default:
@@ -255,6 +255,12 @@ func (in *Inbox) attest(a *arrival, m *peer.Certified, before uint64, proof *cha
 		return other.From.Key == a.From.Key && other.offer == a.offer
 	})
 	r.sources = append(r.sources[max(len(r.sources)+1-quorum.MaxSeats, 0):], a)
+}
+
+// answers reports whether a claim at one position will do for another. One of a loss is no receipt for later mail.
+func answers(claimed, wanted mail.Position) bool {
+	_, lost := claimed.Lost()
+	return claimed == wanted || !lost && claimed.Number >= wanted.Number
 }
 
 func (in *Inbox) recorded(slot stream.Slot, r *recording, receipt *mail.Attestation, err error) {

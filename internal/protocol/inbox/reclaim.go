@@ -25,6 +25,7 @@ type reclaimed struct {
 	heard map[quorum.PublicKey]bool
 	// denials has, for each key of the source, what its members hold instead.
 	denials map[chain.Ref]*denials
+	sequel  mail.Stream // on whose behalf it was asked for, if any
 }
 
 // reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.
@@ -37,7 +38,17 @@ func (in *Inbox) reclaim(stream mail.Stream, position mail.Position) {
 		in.reclaims = map[reclaim]*reclaimed{}
 	}
 	in.reclaims[name] = &reclaimed{asked: in.Env.Now}
-	in.AskAgain(source, stream, position)
+	switch {
+	case !in.certifiesItself(stream, position):
+		in.AskAgain(source, stream, position)
+	case in.Serves(stream.Recipient) == nil:
+		in.reclaimOwn(stream, position)
+	}
+}
+
+// certifiesItself reports whether a position is for the destination to certify, and not for the source.
+func (in *Inbox) certifiesItself(stream mail.Stream, position mail.Position) bool {
+	return position.Number > 0 && (stream.IsSequel() || in.Ledger.Sequels.Passed(stream, position))
 }
 
 // Recertified keeps a certificate that this node has asked for, where the next copy of that mail finds it.
@@ -55,6 +66,7 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 			in.takeReleased(a)
 			return
 		}
+		in.translate(a)
 		in.Repair.Orphans.Reclaimed(a)
 		if in.Repair.Orphans.AwaitsReceipt(a.Stream) {
 			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)

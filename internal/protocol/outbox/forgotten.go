@@ -30,7 +30,7 @@ func (r *Receipts) seek(s *send) {
 	}
 	r.sought[name] = r.Env.Now
 	r.Env.Charge(s.host, delivery.ResendWork)
-	r.AskAgain(name.Recipient, name, after)
+	r.AskAgain(name.Recipient, name, after, mail.Headers(s.messages[0])...)
 }
 
 // Repeated takes the answer to seekReceipt, and gives it to the other members, who have forgotten as much.

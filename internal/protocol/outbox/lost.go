@@ -1,20 +1,17 @@
 package outbox
 
-import (
-	"slices"
+import "github.com/lanternet/lanternet/mail"
 
-	"github.com/lanternet/lanternet/mail"
-)
-
-// lostLifetimes is for how many key lifetimes mail waits behind its inbox's gap, if it holds nobody up: a day.
-const lostLifetimes = 4
-
-// spares reports whether to pass over a claim that gives a delivery's stream up (inbox/lost.go). A disk with the lost
-// mail may yet return. So the mail behind it stays, unless its sender is here to be told, or it keeps other mail out.
-func (r *Receipts) spares(d *pendingDelivery, claim *mail.Attestation) bool {
-	if _, lost := claim.Position.Lost(); !lost {
-		return false
+// advise passes on a destination's claim that it has lost a stream's last mail (inbox/lost.go), to a sender who asks
+// for that mail's receipt again. Mail that the outbox still holds will get a true receipt, so its sender is not told.
+func (r *Receipts) advise(d *pendingDelivery, claim *mail.Attestation) {
+	if d == nil || r.Ledger.Get(mail.Outbox, d.stream).Held() > 0 {
+		return
 	}
-	called := slices.ContainsFunc(d.sends, func(s *send) bool { return !s.remote() })
-	return !called && !r.limits.blocked(d, true) && r.Env.Now.Sub(d.since) < lostLifetimes*r.Env.Net.Params.Lifetime
+	if err := r.Atlas.Attested(claim); err != nil {
+		r.Env.Reject("receipt", err)
+		return
+	}
+	r.calls.deliver(d, claim, nil)
+	r.pending.retire(d)
 }

@@ -38,9 +38,6 @@ func (r *Receipts) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 	if !ok || receipt.Stream != at.delivery.stream || !receipt.Key.Prefix.Contains(receipt.Stream.Recipient) {
 		return
 	}
-	if r.spares(at.delivery, receipt) {
-		return
-	}
 	d, release := at.delivery, releaseFor(receipt, nil)
 	release.Top = r.topOf(d)
 	if r.stranded() {
@@ -169,6 +166,10 @@ func (r *Receipts) release(from quorum.PublicKey, m *peer.Release, path []peer.H
 		return false
 	}
 	receipt, d := m.Attestation, r.pending.bySlot[m.Slot()]
+	if receipt.Advises() {
+		r.advise(d, receipt)
+		return false
+	}
 	entry := r.Ledger.Get(mail.Outbox, m.Stream)
 	news := receipt.Position.Number > entry.Released.Number
 	awaited := d != nil && (d.state != standby && d.held == 0 || slices.ContainsFunc(d.sends, func(s *send) bool { return s.last <= receipt.Position.Number }))
@@ -213,7 +214,7 @@ func (cs *calls) deliver(d *pendingDelivery, receipt *mail.Attestation, path []p
 		cs.monitor.timeShared(s)
 		switch {
 		case !answered:
-			cs.Env.Refuse(s.id, errPassed)
+			cs.gatherHashes(s, delivered)
 		case !s.remote():
 			if !holds && !s.proved && lacks(s.known, receipt.Key) {
 				delivered.Proof, holds = cs.proof(receipt, s.known), true

@@ -22,6 +22,7 @@ func (o *Outbox) Resend(from quorum.PublicKey, m *peer.Resend) {
 	o.validator.hosts.resends.Charge(o.Env.Now, payer, 1)
 	o.Env.Cause.Wasted += time.Duration(len(m.Messages)) * quota.Signature
 	s := &send{via: o.Env.Self.Key, host: host, address: host.Hash(), messages: m.Messages, count: len(m.Messages)}
+	s.handedBack = true
 	if o.validator.consecutive(s.messages) == nil && o.validator.authentic(s) == nil {
 		o.receive(s)
 	}

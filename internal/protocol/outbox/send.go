@@ -57,6 +57,8 @@ type send struct {
 	proved   bool          // its client has since been sent what that lacks
 	recount  *mail.Header  // of its one message, if it asks for that
 	timer    env.Timer
+	// handedBack says that the messages were certified once, and that no sender is there to give them a higher rank.
+	handedBack bool
 
 	// A client's call has an ID and a host, and a forwarded one the member that it came by.
 	id          call.ID
@@ -96,6 +98,8 @@ type calls struct {
 	monitor leaderMonitor
 
 	byID map[call.ID]*send // those of this node's own clients
+	// recounts are the calls that wait for the other members' hashes.
+	recounts map[call.ID]*recount
 }
 
 // move is the only way in which a send's state changes.

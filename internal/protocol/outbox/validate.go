@@ -62,7 +62,7 @@ func (v *validator) authentic(s *send) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	if _, outranked := v.Ledger.Outranked(entry, &s.messages[0]); outranked {
+	if _, outranked := v.Ledger.Outranked(entry, &s.messages[0]); outranked && !s.handedBack {
 		return mail.ErrOutranked
 	}
 	if err := v.room(s, entry, fresh); err != nil {

@@ -222,6 +222,8 @@ type Recertify struct {
 	Doubt bool
 	// Expired is the certificate of mail that is stranded. It asks a neighbour of the sender's section for a new one.
 	Expired *mail.Attestation
+	// Next has the header of the message after Position, if a source asks for a receipt that it has forgotten.
+	Next []mail.Header
 }
 
 // Code implements the canonical encoding.
@@ -232,6 +234,7 @@ func (m *Recertify) Code(c *wire.Coder) {
 	m.Signed.Code(c)
 	c.Bool(&m.Doubt)
 	wire.Optional(c, &m.Expired)
+	wire.List(c, &m.Next, 1)
 }
 
 // Disowned is one member's word that its outbox has a position in place of the one that was doubted. That may be an earlier one

@@ -71,6 +71,8 @@ var kinds = []Message{
 	&SlowDisk{},
 	// Mail that its source has forgotten.
 	&Resend{},
+	// The hashes for a recount.
+	&AskHashes{}, &Hashes{},
 	// Votes that a restarted member may have forgotten.
 	&Fenced{},
 	// Stamps, and their logs.

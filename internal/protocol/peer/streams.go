@@ -150,9 +150,12 @@ type Item struct {
 	Provisional   bool // the claim is
 	Settled       bool // the claim has Others, and not mail.Unsettled
 	Others        uint64
+	Gap           mail.Gap
 	Hint          quorum.Hint // for the attestation
 	// SecondHand marks an outbox that the coordinator did not take from a client.
 	SecondHand bool
+	// ByDestination marks a provisional certificate that the recipient's section makes, for mail behind or in a gap.
+	ByDestination bool
 }
 
 // Code implements the canonical encoding.
@@ -164,14 +167,25 @@ func (m *Item) Code(c *wire.Coder) {
 		c.Bool(&m.Provisional)
 		c.Bool(&m.Settled)
 	} else {
-		c.Bool(&m.Crowded)
+		m.Gap.CodeAfter(c, &m.Crowded)
 	}
 	if m.Box == mail.Outbox && m.Settled {
 		c.Uint(&m.Others)
 	}
 	c.Bool(&m.Kept)
 	m.Hint.Code(c)
-	c.Bool(&m.SecondHand)
+	const secondHand, byDestination uint8 = 1, 2
+	var flags uint8
+	if m.SecondHand {
+		flags |= secondHand
+	}
+	if m.ByDestination {
+		flags |= byDestination
+	}
+	wire.Small(c, &flags, secondHand|byDestination)
+	if c.Reading() {
+		m.SecondHand, m.ByDestination = flags&secondHand != 0, flags&byDestination != 0
+	}
 }
 
 // Stranded reports whether the item is a neighbour's mail. It then has the expired certificate, and nothing is stored.
@@ -181,7 +195,7 @@ func (m *Item) Stranded() bool { return m.Provisional && m.Certificate != nil }
 func (m *Item) Claim() mail.Claim {
 	claim := mail.Claim{
 		Box: m.Box, Stream: m.Stream, Position: m.Position,
-		Full: m.Full, Crowded: m.Crowded, Kept: m.Kept, Provisional: m.Provisional,
+		Full: m.Full, Crowded: m.Crowded, Kept: m.Kept, Provisional: m.Provisional, Gap: m.Gap,
 	}
 	switch {
 	case m.Box == mail.Inbox || m.Provisional:

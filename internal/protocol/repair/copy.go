@@ -303,7 +303,8 @@ func (cs *Copies) take(c *Copy, pending []*want) (more bool, err error) {
 			if err != nil && !c.skips(w, err) {
 				return false, err
 			}
-			if err == nil || !cs.importer.lacksMail(w) {
+			lacking := err != nil && (cs.importer.lacksMail(w) || cs.importer.lacksReadMail(c, w))
+			if !lacking {
 				continue
 			}
 			if c.Stale && !errors.Is(err, errUnwelcome) {
@@ -394,7 +395,10 @@ func (cs *Copies) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 	if c.Background && c.yielded < yieldFor && cs.env.Loaded() {
 		c.rest = cs.env.Jitter(2 * cs.env.Timeout() * time.Duration(min(got.bytes, answerBytes)) / answerBytes)
 	}
+	skipped := c.skipped
 	cs.advance(c)
+	taken := c.state != failed && c.skipped == skipped
+	cs.env.Cause.Useful = c.Stale && taken && 2*got.bytes >= cs.env.Cause.Bytes
 }
 
 // gains is what an answer brought that was wanted.

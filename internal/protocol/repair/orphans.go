@@ -226,6 +226,16 @@ func (o *Orphans) Abandoned(name mail.Stream, head mail.Position, beyond uint64)
 	o.abandoned[offer{stream.SlotOf(mail.Inbox, name), head}] = beyond
 }
 
+// lacksReadMail reports whether an offered inbox has come further than the ledger's, with mail that has been read.
+// Nobody is owed that mail, but its stream's next message would wait for it.
+func (im *importer) lacksReadMail(c *Copy, w *want) bool {
+	if !c.Stale || w.entry != nil || w.to.Box != mail.Inbox {
+		return false
+	}
+	ended := w.to.IsTally() || im.ledger.Forgotten(mail.Inbox, w.to.Stream)
+	return !ended && w.to.Witnessed().Number > im.live(w).Head.Number
+}
+
 // takePart seeks an inbox that has been offered, and copies as much as its source has certified again, if that is only
 // a part.
 func (im *importer) takePart(c *Copy, w *want) {

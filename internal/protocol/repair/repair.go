@@ -38,7 +38,8 @@ import (
 )
 
 // answerBytes is about the most that one Fetch is answered with. A copy has one under way at a time.
-const answerBytes = 1 << 20
+// A former member is a stranger, so with its last message and its framing an answer must stay under a MiB.
+const answerBytes = 768 << 10
 
 // Repair answers the peers that copy this node's state, and holds the package's parts.
 type Repair struct {

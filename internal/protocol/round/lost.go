@@ -17,13 +17,13 @@ func (r *Rounds) considerLoss(key chain.Trusted, item *peer.Item) (o peer.Object
 	if item.Kept || item.Provisional || !key.Prefix.Contains(item.Stream.Owner(item.Box)) {
 		return o, true
 	}
-	e := r.ledger.Get(item.Box, item.Stream)
 	if item.Box == mail.Outbox {
+		e := r.ledger.Get(item.Box, item.Stream)
 		number, released := item.Position.Released()
 		sure := e.Doubt == stream.Sure && !e.Unverified // or the receipt may be forged
 		return o, !released || !sure || e.Released.Number < number
 	}
-	if !item.FromFarEnd() || !r.bearsOutLoss(key, e, item) {
+	if !item.Full || !item.FromFarEnd() || !r.bearsOutLoss(key, item) {
 		return o, true
 	}
 	verdict := r.atlas.Attested(item.Attestation)
@@ -33,11 +33,12 @@ func (r *Rounds) considerLoss(key chain.Trusted, item *peer.Item) (o peer.Object
 	return o, verdict != nil
 }
 
-// bearsOutLoss reports whether an inbox may be given up, if the source's word in an item is genuine.
-func (r *Rounds) bearsOutLoss(key chain.Trusted, inbox *stream.Entry, item *peer.Item) bool {
-	first, word := inbox.Head.Number+1, item.Attestation.Position
+// bearsOutLoss reports whether an inbox has lost its last mail, if the source's word in an item is genuine.
+func (r *Rounds) bearsOutLoss(key chain.Trusted, item *peer.Item) bool {
+	inbox := r.ledger.Sequels.Furthest(item.Stream)
+	first, word := inbox.Stream.Base.Number+inbox.Head.Number+1, item.Attestation.Position
 	if word == item.Position {
-		return true // it has been, and the source needs the claim again under a live key
+		return true // the outbox has stored the claim as its release, and needs it again under a live key
 	}
 	mayReturn := r.env.Now.Before(key.HandInEnds(r.env.Net))
 	return item.Position == mail.LostPosition(first) && word == mail.ReleasedPosition(first) && !mayReturn
@@ -46,7 +47,7 @@ func (r *Rounds) bearsOutLoss(key chain.Trusted, inbox *stream.Entry, item *peer
 // lossItem is itemFor for such a claim.
 func (r *Rounds) lossItem(request *Request) (item peer.Item, err error) {
 	item.Box, item.Stream, item.Position = request.Box, request.Stream, request.Position
-	item.Attestation = request.Evidence
+	item.Attestation, item.Full = request.Evidence, request.Box == mail.Inbox
 	if _, objects := r.considerLoss(r.atlas.Own().Trusted, &item); objects {
 		return item, mail.ErrUnavailable
 	}

@@ -65,6 +65,12 @@ type Request struct {
 	Certificate *mail.Attestation
 	// Stranded is the expired certificate of a neighbour's outbox, for Position. This node holds none of that mail.
 	Stranded *mail.Attestation
+	// ByDestination asks, for an inbox, for a certificate in place of the source's. Evidence is the source's own for
+	// the same message, and Opening shows that the inbox, if it is a sequel, may begin.
+	ByDestination bool
+	Opening       *mail.Attestation
+	// Next is the header of a message that follows an inbox's Position, if the asker has one.
+	Next []mail.Header
 	// Under is the only key under which a claim about closing is proposed.
 	Under chain.Ref
 	// Slack is how long it may wait for others to share its round, at no cost to anyone. Lag adds to that.
@@ -350,6 +356,9 @@ func (r *Rounds) propose(own *atlas.Section, queue *[]*Request) {
 // itemFor returns what a request asks the members to sign, without messages, or why this node would not sign it.
 func (r *Rounds) itemFor(request *Request, e *stream.Entry) (item peer.Item, err error) {
 	item.Box, item.Stream = e.Box, e.Stream
+	if request.ByDestination {
+		return r.ownItem(request)
+	}
 	if request.Position.AboutLoss(request.Box) {
 		return r.lossItem(request)
 	}
@@ -370,6 +379,12 @@ func (r *Rounds) itemFor(request *Request, e *stream.Entry) (item peer.Item, err
 		}
 		return item, mail.ErrConflict
 	}
+	if e.Box == mail.Inbox && request.Position == e.Released && request.Evidence == nil {
+		item.Rivals = r.ledger.SignedRelease(e, request.Next)
+	}
+	if onAckAlone(e, request.Position) && item.Rivals == nil {
+		return item, mail.ErrUnavailable
+	}
 	item.Position, item.Kept = request.Position, request.Certificate != nil
 	if item.Attestation, item.Certificate = request.Evidence, request.Certificate; !keeps(e, &item) {
 		return item, mail.ErrUnavailable // a handover has taken the mark away
@@ -380,6 +395,7 @@ func (r *Rounds) itemFor(request *Request, e *stream.Entry) (item peer.Item, err
 	item.SecondHand = e.Box == mail.Outbox && r.book.Payer(e.Slot()) != r.book.Own()
 	if e.Box == mail.Inbox {
 		item.Full, item.Crowded = r.space.Full(&e.Stream) || !r.repair.Final(e, item.Position), r.space.Crowded()
+		item.Gap = r.ledger.Sequels.Gap(e.Stream)
 	} else if !item.Kept {
 		item.Provisional = request.doubted || !e.Guarantees(item.Position.Number)
 	}
@@ -477,7 +493,7 @@ func (r *Rounds) Decline(from quorum.PublicKey, m *peer.Decline) {
 func (r *Rounds) refuted(round *round, objections []peer.Objection) (refuted bool) {
 	for _, o := range objections {
 		item := &round.items[o.Item]
-		if item.Box != mail.Outbox || item.Stranded() {
+		if item.Box != mail.Outbox || item.Stranded() || item.ByDestination {
 			continue
 		}
 		e, pair := r.ledger.Get(mail.Outbox, item.Stream), o.Rivals

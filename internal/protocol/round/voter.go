@@ -139,6 +139,9 @@ func (r *Rounds) awaitKeys(from quorum.PublicKey, m *peer.Propose, objections []
 
 // consider applies an item, and objects unless its claim is then true.
 func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.Item) (o peer.Objection, objects bool) {
+	if item.ByDestination {
+		return r.considerOwn(key, item)
+	}
 	if item.Position.AboutLoss(item.Box) {
 		return r.considerLoss(key, item)
 	}
@@ -148,7 +151,7 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	if item.Stranded() {
 		a := item.Certificate
 		same := a.Stream == item.Stream && a.Position == item.Position && !item.Kept && !item.Full
-		return peer.Objection{Ground: peer.Unfit}, !same || r.atlas.Stranded(a) != nil
+		return peer.Objection{Ground: peer.Unfit}, !same || a.Stream.IsSequel() || r.atlas.Stranded(a) != nil
 	}
 	e := r.ledger.Get(item.Box, item.Stream)
 	owner, own := item.Stream.Owner(item.Box), r.atlas.Own()
@@ -190,6 +193,8 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	}
 	o.Head = e.Head.Number
 	switch {
+	case onAckAlone(e, item.Position) && r.ledger.SignedRelease(e, item.Rivals) == nil:
+		o.Ground = peer.Unfit
 	case r.holds(e, item.Position, evidence):
 		o.Ground, objects = r.overstates(e, item)
 		return o, objects
@@ -212,12 +217,20 @@ func (r *Rounds) consider(from quorum.PublicKey, key chain.Trusted, item *peer.I
 	return o, true
 }
 
+// onAckAlone reports whether a position is an inbox's release, for which this node has seen no live certificate.
+func onAckAlone(e *stream.Entry, position mail.Position) bool {
+	return e.Box == mail.Inbox && position == e.Released && position.Number > e.Witnessed().Number
+}
+
 // holds reports whether this node may sign for a position. Evidence, if any, has been checked.
 func (r *Rounds) holds(e *stream.Entry, position mail.Position, evidence *mail.Attestation) bool {
 	if e.Box == mail.Outbox {
 		return !e.Unverified && r.ledger.Holds(e, position) && (!e.Forked || position.Number <= e.Certain().Number)
 	}
 	if position.Number > e.Witnessed().Number {
+		if r.ledger.Sequels.Vouch(e.Stream, position) {
+			return true
+		}
 		return position == e.Vouched() && e.Ack != nil && e.Ack.Position == position && e.Ack.Check(r.env.Net) == nil
 	}
 	if held, known := r.ledger.Position(e, position.Number); known {
@@ -232,6 +245,8 @@ func (r *Rounds) holds(e *stream.Entry, position mail.Position, evidence *mail.A
 func (r *Rounds) overstates(e *stream.Entry, item *peer.Item) (peer.Ground, bool) {
 	switch {
 	case !keeps(e, item):
+		return peer.Unfit, true
+	case item.Gap.Last > 0 && !r.ledger.Sequels.Follow(e.Stream, item.Gap.Last):
 		return peer.Unfit, true
 	case e.Box == mail.Inbox:
 		return peer.Unfit, !item.Full && !r.repair.Final(e, item.Position)

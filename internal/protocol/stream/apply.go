@@ -176,6 +176,9 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 		number := before + 1
 		m, hash, _ := l.Bodies.get(slot, number)
 		e.Bytes -= int64(Size(&m))
+		if e.Box == mail.Inbox && number == to.Number {
+			e.Rivals = mail.Headers(m)
+		}
 		switch at := (mail.Position{Number: number, Hash: hash}); {
 		case !l.Versions.pins(e, number):
 		case e.Box == mail.Inbox && onChain:
@@ -236,6 +239,9 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	e := l.Versions.edit(before)
 	e.pinned = max(e.pinned, e.Head.Number, r.Head.Number)
 	e.Evidence = l.Records.Evidence(slot, r.Attested(), r.Forked)
+	if e.Box == mail.Inbox {
+		e.Rivals = before.Rivals
+	}
 	certificate := l.Records.Certificate(slot, r.Certified)
 	shared, met := l.Bodies.meet(slot, e, r.Head)
 	if met && r.Released.Number >= e.Released.Number {

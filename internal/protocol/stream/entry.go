@@ -42,6 +42,9 @@ type Slot = address.Address
 func SlotOf(box mail.Box, stream mail.Stream) Slot {
 	name := append(append(make([]byte, 0, 80), byte(box)), stream.Sender[:]...) // by hand, to leave no garbage
 	name = append(append(name, stream.Recipient[:]...), stream.Nonce[:]...)
+	if stream.IsSequel() {
+		name = append(name, wire.Encode(new(stream.Base))...)
+	}
 	slot := Slot(sha256.Sum256(name))
 	owner := stream.Owner(box)
 	copy(slot[:ownerBytes], owner[:])
@@ -116,7 +119,7 @@ func (s *Summary) Attested() mail.Position {
 type Evidence struct {
 	Attestation *mail.Attestation // the far end's, for Summary.Attested
 	Ack         *mail.Ack         // for an inbox's release
-	Rivals      []mail.Header     // two that cannot be in one chain, for a forked outbox
+	Rivals      []mail.Header     // two that no one chain holds, for a forked outbox; an inbox's last released
 	Certificate *mail.Attestation // the outbox's own, for Summary.Certified
 }
 

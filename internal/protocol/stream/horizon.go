@@ -119,7 +119,7 @@ func (c *Closure) SetHorizon(h Horizon) {
 // Refuses returns why nothing may be written to a box, or nil. It is mail.ErrClosed if that holds for ever.
 func (c *Closure) Refuses(e *Entry) error {
 	switch {
-	case e.IsTally():
+	case e.IsTally(), e.Box == mail.Outbox && e.Stream.IsSequel():
 		return mail.ErrSignature
 	case e.Box != mail.Outbox || !e.Empty():
 		return nil

@@ -31,6 +31,7 @@ type Ledger struct {
 	Totals     Totals
 	Closure    Closure
 	Signatures Signatures
+	Sequels    Sequels
 
 	unverified map[Slot]mail.Box
 	trimAt     []byte // the key at which Trim goes on
@@ -50,11 +51,13 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 	l.Closure, l.Bodies = openClosure(n, store), openBodies(store)
 	l.Records = Records{store, &l.entries, &l.Bodies}
 	l.Signatures = Signatures{net: n, entries: &l.entries}
+	l.Sequels = Sequels{&l.entries, &l.Bodies, map[mail.Stream][]mail.Position{}}
 	l.Each(address.Prefix{}, func(slot Slot, e *Entry) bool {
 		l.Totals.account(e, e.Bytes)
 		l.Totals.noteSender(&Entry{}, e)
 		l.noteUnverified(slot, e)
 		l.Closure.note(slot, e)
+		l.Sequels.note(e)
 		if e.commit == l.Versions.commits {
 			l.Versions.changed[slot] = nil
 		}
@@ -120,6 +123,7 @@ func (l *Ledger) save(slot Slot, before, after *Entry) {
 	l.Totals.noteSender(before, after)
 	l.noteUnverified(slot, after)
 	l.Closure.note(slot, after)
+	l.Sequels.note(after)
 	l.Versions.noteChange(slot, after)
 	l.Changed(slot, before, after)
 }

@@ -3,6 +3,7 @@ package stream
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/lanternet/lanternet/mail"
@@ -18,7 +19,7 @@ func Share(s *mail.Stream, number uint64) uint64 {
 		return 0
 	}
 	var name [16]byte
-	binary.BigEndian.PutUint64(name[copy(name[:], s.Nonce[:]):], number)
+	binary.BigEndian.PutUint64(name[copy(name[:], s.Nonce[:]):], number^bits.Reverse64(s.Base.Number))
 	hash := sha256.Sum256(name[:])
 	return binary.BigEndian.Uint64(hash[:])
 }

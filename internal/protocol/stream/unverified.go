@@ -13,7 +13,7 @@ import (
 // whoever has kept that key can forge such evidence. So the box says that its mark is unverified, in the member's tree
 // too. The member neither signs for it nor counts as a witness to it, until live evidence or a root confirms it. A root
 // may have an inbox's mail as unverified too. The one exception is a position that the recipient has acknowledged, for
-// which a member signs on the recipient's word.
+// which a member signs on the recipient's word and the sender's.
 
 // codeUnverified also gives the box's end, which no box with unverified mail has. The other fields must have been
 // coded.
@@ -55,6 +55,18 @@ func (s *Summary) Vouched() mail.Position {
 		return seen
 	}
 	return s.Released
+}
+
+// SignedRelease returns a header which shows that the sender's chain runs through an inbox's release, or none. It tries
+// some that are shown, and the inbox's own. An acknowledgement does not show that, since a recipient that discards mail
+// signs whatever head a member has listed.
+func (l *Ledger) SignedRelease(e *Entry, shown []mail.Header) []mail.Header {
+	for _, h := range slices.Concat(shown, e.Rivals, mail.Headers(l.First(e, 0, e.Head.Number, 1)...)) {
+		if position, err := h.Check(l.net, e.Stream); err == nil && (position == e.Released || h.After == e.Released) {
+			return []mail.Header{h}
+		}
+	}
+	return nil
 }
 
 // confirm notes that live evidence has been seen for a position, which may be zero.

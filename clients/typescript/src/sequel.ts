@@ -1,0 +1,35 @@
+// The rest of a stream, behind a gap: docs/protocol.md, "Sequels".
+// A sequel's `nonce` is here all that follows the recipient in its name, so it tells streams apart as any nonce does.
+
+import { hex } from "@scure/base";
+import type { Place, Position, Stream } from "./mail.js";
+import { type Codec, decode, encode, fixed, Hash, type Hex, must, struct, uint } from "./wire.js";
+
+const sequelMark = "ff73657175656cff";
+const Short = fixed(8);
+const Sequel = struct({ nonce: Short, base: struct({ number: uint, hash: Hash }) });
+
+export const Nonce: Codec<Hex> = {
+  read(from) {
+    const nonce = Short.read(from);
+    if (nonce !== sequelMark) return nonce;
+    const sequel = Sequel.read(from);
+    must(sequel.base.number > 0n, "a sequel follows nothing");
+    return sequelMark + hex.encode(encode(Sequel, sequel));
+  },
+  write: (to, nonce) => (nonce.startsWith(sequelMark) ? to.append(hex.decode(nonce)) : Short.write(to, nonce)),
+};
+
+export const isSequel = ({ nonce }: Stream): boolean => nonce.startsWith(sequelMark);
+
+/** Returns the name of what follows a position of a stream. */
+export const sequelOf = (stream: Stream, base: Position): Stream =>
+  ({ ...stream, nonce: sequelMark + hex.encode(encode(Sequel, { nonce: stream.nonce, base })) });
+
+/** Returns a place as its sender names and numbers it. */
+export function originalOf(place: Place): Place {
+  const { stream, position: { number, hash } } = place;
+  if (!isSequel(stream)) return place;
+  const { nonce, base } = decode(Sequel, hex.decode(stream.nonce.slice(sequelMark.length)));
+  return { stream: { ...stream, nonce }, position: number === 0n ? base : { number: base.number + number, hash } };
+}
