@@ -40,10 +40,10 @@ func (b *branches) makers(key *Key) (parents []Ref, whole bool) {
 	return parents, len(parents) == len(key.Origins)
 }
 
-// advancing returns the heads that have candidates.
+// advancing returns the heads whose candidates may be accepted on their certificates alone.
 func (b *branches) advancing() (heads []*head) {
-	if b.keyring.reach == 0 {
-		return nil
+	if !b.keyring.everywhere {
+		return b.keyring.following()
 	}
 	for _, c := range b.pool.links {
 		if h := b.keyring.heads.find(c.parent.Ref); h != nil && !c.accepted {

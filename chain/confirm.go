@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 )
 
-// A branch from live keys cannot be forged, so one trail to its end is plenty. One with a link from an expired key can be, and then
+// A branch from live keys is hard to forge, so one trail to its end is enough. One with a link from an expired key is not, and then
 // every section on the trail could pass it off alone. So it takes two trails that are apart, unless the anchors or the verifier's
 // own section confirm it. Two such trails lead to every section that is no neighbour: see SecondWay.
 

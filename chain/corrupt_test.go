@@ -12,10 +12,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// everyKind returns a verifier's archive, and links of every kind from a forked key, all of which key needs.
+// everyKind returns a verifier's archive, and links of every kind for a distant section, all of which key needs.
 func everyKind(t testing.TB, b *chaintest.Builder) (archive *kv.Memory, key chain.Trusted, links []chain.Link) {
-	v, archive := eight(t, b, chain.Home)
-	forked(t, b, v, "111")
+	_, archive = eight(t, b, chain.Home)
 	start := len(b.Links)
 	key = b.Renew(b.Merge(b.Split(b.Change(b.At("111")))))
 	return archive, key, b.Links[start:]
@@ -90,7 +89,6 @@ func TestCorruptingAnyByteOfAStep(t *testing.T) {
 func TestABadCertificateDoesNotReplaceAGoodOne(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
-	forked(t, b, v, "111")
 	key := b.Renew(b.At("111"))
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "needs a trail")
 	add(t, v, b.Now, chain.Proof{Links: []chain.Link{{Statement: b.Last().Statement}}, Trail: b.Trail(home, key.Ref)}, "accepted")

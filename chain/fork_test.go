@@ -21,7 +21,6 @@ func TestTwoSuccessorsOfAFollowedKeyAreBothRefused(t *testing.T) {
 func TestForkEvidence(t *testing.T) {
 	b := newBuilder()
 	v, archive := eight(t, b, chain.Home)
-	b.Advance(b.Network.Params.Lifetime)
 	stranger := b.Verifier(home, chain.Home)
 	parent := b.Renew(b.At("111"))
 	attacker := b.Branch()
@@ -29,11 +28,11 @@ func TestForkEvidence(t *testing.T) {
 	b.Renew(parent)
 
 	// Anyone can make up a key and fork it, so that counts only once the key does.
-	add(t, v, b.Now, chain.Proof{Links: append(last(attacker, 2), b.Last())}, "needs a checkpoint")
+	add(t, v, b.Now, chain.Proof{Links: append(last(attacker, 2), b.Last())}, "needs a trail")
 	if len(v.Forks()) > 0 {
 		t.Fatal("evidence about a candidate key is stored")
 	}
-	add(t, v, b.Now, chain.Proof{Checkpoint: b.Checkpoint(parent.Ref)}, "fork")
+	add(t, v, b.Now, chain.Proof{Trail: b.Trail(home, parent.Ref)}, "fork")
 	forks := open(t, b, archive, chain.Home).Forks()
 	if len(forks) != 1 {
 		t.Fatalf("%d forks after a restart", len(forks))
@@ -79,7 +78,7 @@ func TestAConfirmedRivalIsRefusedAndFreezesNothing(t *testing.T) {
 			key := b.Renew(b.At("000"))
 			genuine := chain.Proof{Links: last(b, 1), Checkpoint: b.Checkpoint(key.Ref)}
 			if c.rivalFirst {
-				v.Follow(home, 0) // so that the rival is only a candidate
+				v.Follow(key.Prefix.Sibling().First(), chain.Home)
 			} else {
 				add(t, v, b.Now, genuine, "accepted")
 			}

@@ -214,17 +214,3 @@ func dump(archive *kv.Memory) string {
 	})
 	return all.String()
 }
-
-// forked shows v that the present keys of some sections have each certified two successors. Their links then need confirming.
-func forked(t tester, b *chaintest.Builder, v *chain.Verifier, sections ...string) {
-	t.Helper()
-	for _, section := range sections {
-		key, attacker := b.At(section), b.Branch()
-		attacker.Advance(time.Millisecond)
-		attacker.Renew(key)
-		attacker.Change(key)
-		if _, err := v.AddFork(&chain.Fork{Key: *key.Key, Links: [2]chain.Link(last(attacker, 2))}); err != nil {
-			t.Fatalf("the fork of %v: %v", key.Ref, err)
-		}
-	}
-}

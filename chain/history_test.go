@@ -155,7 +155,6 @@ func TestEndlessFakesDoNotKeepAVerifierFromCatchingUp(t *testing.T) {
 func TestCandidatesAreForgottenInTime(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
-	forked(t, b, v, "111")
 	old := b.At("111")
 	b.Renew(old)
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "needs a trail")

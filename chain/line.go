@@ -144,6 +144,35 @@ func (u *update) refuse(c conflict) {
 	}
 }
 
+// reportPassing reports a branch that came before a new head, and cannot be on one line with that head. Its links may
+// have been evicted, so it is judged by its tip too. A fork that the same call has found says more.
+func (u *update) reportPassing(h *head) {
+	if u.fork != nil {
+		return
+	}
+	var found conflict
+	judge := func(key lead) {
+		if !key.conflict.found() && key.Prefix.Overlaps(h.Prefix) { // or else it has been reported
+			found = cmp.Or(found, u.keyring.disordered(key.Trusted))
+		}
+	}
+	for _, c := range u.pool.links {
+		for _, child := range c.children {
+			if child.Generation == h.Generation {
+				judge(child)
+			}
+		}
+	}
+	for _, t := range u.pool.tips {
+		if t.Generation > h.Generation {
+			judge(t.lead)
+		}
+	}
+	if found.found() {
+		u.reportRival(found.rival)
+	}
+}
+
 func (u *update) reportReplaced(rival *Rival) {
 	u.archive.save(rivalShelf, wire.Sum([]byte("replaced"), &rival.Other.Prefix), rival)
 }

@@ -211,3 +211,22 @@ func TestOnlyTheSoundPartOfATrailIsChecked(t *testing.T) {
 		t.Error("a trail is sound for another key")
 	}
 }
+
+func TestABranchThatCameBeforeAnInheritedKeyIsReported(t *testing.T) {
+	for _, length := range []int{10, 1100} {
+		b := newBuilder()
+		v, _ := eight(t, b, chain.Neighbourhood)
+		b.Advance(b.Network.Params.Lifetime)
+		former := b.Branch()
+		for range length {
+			former.Change(former.At("111"))
+		}
+		for page := range slices.Chunk(last(former, length), chain.PageLinks) {
+			add(t, v, b.Now, chain.Proof{Links: page}, "needs a checkpoint")
+		}
+		v.Inherit([]*chain.Key{renew(b, b.At("111"), 10).Key})
+		if len(v.Rivals()) != 1 {
+			t.Errorf("a branch of %d links is not reported", length)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package chain
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/quorum"
@@ -64,25 +63,6 @@ func (v *Verifier) Prove(target Ref, known Known) (Proof, bool) {
 	}
 	proof, _, ok := v.prover.firstPage(lacking, known.Tips)
 	return proof, ok
-}
-
-// Follows reports whether links alone should bring a receiver to an accepted key: they start at its heads, and
-// every one is from a live key. A receiver that holds the key as a tip has had them, and needs a confirmation after all.
-func (v *Verifier) Follows(now time.Time, target Ref, known Known) bool {
-	key, follows := v.Lookup(target.ID)
-	if !follows || slices.Contains(known.Tips, target) {
-		return false
-	}
-	expired := func(key Trusted) bool { return !key.Live(v.network, now) }
-	ancestry([]Trusted{key}, func(key Trusted) []Trusted {
-		if !follows || slices.Contains(known.Heads, key.Ref) {
-			return nil
-		}
-		parents, _ := v.Parents(key.Key)
-		follows = len(parents) > 0 && !slices.ContainsFunc(parents, expired)
-		return parents
-	})
-	return follows
 }
 
 // FullPages returns up to limit of the pages that Prove would give one after another, short

@@ -12,7 +12,6 @@ import (
 func TestOnlyAFollowedKeyThatCountsStartsATrail(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
-	forked(t, b, v, "111")
 	own, distant := b.At("000"), b.At("110")
 	next := b.Renew(distant)
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1), Trail: b.Trail(home, next.Ref)}, "accepted")
@@ -76,7 +75,6 @@ func TestOneMemberInEverySeatSignsNothing(t *testing.T) {
 func TestAKeyWithARivalStillVouchesAndIsFollowedButItsRivalIsNot(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Neighbourhood)
-	forked(t, b, v, "111")
 	attacker := b.Branch()
 	rival, held := attacker.Change(b.At("100")), b.Renew(b.At("100"))
 	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted")
@@ -108,7 +106,6 @@ func TestWhatIsBornInTheFutureWaits(t *testing.T) {
 func TestConfirmationsWithoutLinksAreBounded(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
-	forked(t, b, v, "111")
 	key := b.Renew(b.At("111"))
 	add(t, v, b.Now, chain.Proof{Checkpoint: b.Checkpoint(key.Ref)}, "needs links")
 	for generation := range uint64(256) {
@@ -158,7 +155,6 @@ func TestWhereATrailMayStart(t *testing.T) {
 func TestAProofMayBringOrRetireTheStartOfItsTrail(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Home)
-	forked(t, b, v, "111")
 	key := b.Renew(b.At("111"))
 	stale := b.Trail(home, key.Ref)
 	b.Renew(b.At("000"))

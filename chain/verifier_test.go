@@ -60,7 +60,8 @@ func TestANeighbourIsFollowedThroughItsMerge(t *testing.T) {
 	b := newBuilder()
 	v, archive := eight(t, b, chain.Neighbourhood)
 	zero, one := b.Ask(b.At("100")), b.Accept(b.At("101"))
-	same(t, add(t, v, b.Now, chain.Proof{Links: last(b, 2)}, "accepted"), zero, one)
+	add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "needs a trail")
+	same(t, add(t, v, b.Now, chain.Proof{Links: last(b, 2)[:1]}, "accepted"), zero, one)
 
 	merged := b.Merge(zero, one)
 	same(t, add(t, v, b.Now, chain.Proof{Links: last(b, 1)}, "accepted"))
@@ -82,7 +83,6 @@ func TestANeighbourIsFollowedThroughItsMerge(t *testing.T) {
 func TestMissingSaysWhatIsMissing(t *testing.T) {
 	b := newBuilder()
 	v, _ := eight(t, b, chain.Neighbourhood)
-	forked(t, b, v, "111")
 	old := b.At("111")
 	key := b.Change(b.Renew(old))
 	_, err := v.Key(b.Now, key.Ref)

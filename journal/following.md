@@ -1,5 +1,7 @@
 # Links from live keys need no trail
 
+**Undone** by [HO2](bugs/HO2.md): a distant link needs a trail again. Links still ride with the mail.
+
 **Decision.** Every verifier takes a link from a live key on its certificate, whatever the section. Links ride in the certificate and in the receipt.
 Trails remain for branches from expired or forked keys. This replaces most of [how links travel](proofs.md).
 

@@ -190,10 +190,9 @@ No other section's table counts, nor that of a key that has retired. A key taken
 
 ## Links from live keys
 
-Every verifier takes a link from a live key on its certificate alone, whatever the section. By the first assumption that key has one successor.
+A verifier takes a link on its certificate alone only from a live key that it follows. Any other needs a trail or a checkpoint ([HO2](bugs/HO2.md)).
 
-**Nothing else stands behind that assumption.** Whoever gathers a quorum of a key that has been superseded, but has not expired, can lead onto a false branch every verifier that still holds that key and meets the forger first.
-Those stay on it for as long as it is renewed, and report the fork once they see the real link. A verifier that sees both links before it has accepted one takes neither, until a trail or a checkpoint confirms one.
+For a followed key nothing stands behind the first assumption. Whoever gathers a quorum of one that has been superseded, but has not expired, can mislead a verifier that has been away since, and meets the forger first.
 
 ## Two trails
 

@@ -48,7 +48,6 @@ func stories() []story {
 		{"a fake checkpoint", fakeCheckpoint},
 		{"a successor for an expired key that has no real one", noRealSuccessor},
 		{"a fork of a distant key that retired a minute ago", justRetired},
-		{"a fork of a distant key that has just expired", justExpired},
 		{"a trail confirms the rival of an accepted link", confirmedRival},
 		{"links that no key may sign", impossibleLinks},
 		{"a section is founded again", refounding},
@@ -406,7 +405,6 @@ func noRealSuccessor(s *stage) {
 	s.reported()
 }
 
-// justRetired breaks the assumptions: a quorum of a live key signs twice. A verifier that is shown both links takes neither by itself.
 func justRetired(s *stage) {
 	old := s.At("111")
 	s.Advance(time.Hour)
@@ -415,27 +413,13 @@ func justRetired(s *stage) {
 	s.Advance(time.Minute)
 	attacker.Now = s.Now
 	fake := attacker.Change(old)
-	s.show("two links from a live key", fork, links(attacker.Last(), s.Last()))
-	s.refuse("the fake, with the trail to its parent", missing, &chain.Proof{Links: []chain.Link{attacker.Last()}, Trail: staleTrail})
+	s.refuse("a link from a live key that is not followed", missing, links(attacker.Last()))
+	s.refuse("with the trail to its parent", missing, &chain.Proof{Links: []chain.Link{attacker.Last()}, Trail: staleTrail})
 	s.showMail("the fake key", missing, fake)
 	s.show("the real link", fork, s.proof(genuine, s.Last()))
 	s.showMail("the real key", accepted, genuine)
 	s.showMail("the fake key", invalid, fake)
 	s.reported(old)
-}
-
-func justExpired(s *stage) {
-	old, other := s.At("111"), s.At("110")
-	s.pass("000", 3)
-	s.Now = old.Expiry(s.Network).Add(-time.Millisecond)
-	genuine := s.Change(other)
-	s.show("a link from a distant key that is still live", accepted, links(s.Last()))
-	s.showKey("the key that it makes", accepted, genuine)
-	s.Advance(time.Millisecond)
-	attacker := s.Branch()
-	fake := attacker.Change(old)
-	s.refuse("a link from one that has just expired", missing, links(attacker.Last()))
-	s.showMail("the fake key", missing, fake)
 }
 
 // confirmedRival breaks the assumptions: live keys vouch for both sides.

@@ -222,7 +222,7 @@ func (v *Verifier) take(p spec.Proof) string {
 		}
 	}
 again:
-	for _, f := range headsOf(v.accepted, Prefix{}) {
+	for _, f := range v.followed() {
 		if c := v.Out[f.ID]; len(c) == 1 && v.next[f.ID] == nil && v.counts(f) && c[0].Birth <= v.now+network.Skew {
 			accept(c[0])
 			goto again

@@ -42,9 +42,9 @@ func firstContact() []mutant {
 		"ask.Start = ask.Checkpoint && fr.mayStart(ask.Address)", "",
 		simulated("TestANewcomerIsSeated"), "it walked",
 	}, {
-		"base: a node that needs trails for links from live keys", "chain/add.go",
-		"u.follow(now, u.branches.advancing())", "u.follow(now, u.keyring.following())",
-		atlas("TestANodeFollowsADistant"), "does not follow",
+		"base: a node that takes a distant link without a trail", "chain/branches.go",
+		"!b.keyring.everywhere", "false",
+		atlas("TestOnlyAnAnchor"), "on its certificate alone",
 	}, {
 		"base: an anchor that lets distant keys lapse", "internal/protocol/trust/trust.go",
 		"\tt.Anchor.patrol()\n", "",

@@ -326,6 +326,8 @@ func TestACheckpointConfirmsAKeyWhoseLinkWasCheckedAndDropped(t *testing.T) {
 			link = shown
 		}
 	}
+	// The pool spares the first link from each key, so a false one comes first.
+	neighbour.input(core.Frame{From: forger.Contact.Key, Data: peer.Encode(falseRenewals(w, expired, 1)...)})
 	neighbour.input(core.Frame{From: members[0].Contact.Key, Data: peer.Encode(&peer.Linked{Link: *link})})
 	// One long false chain pushes out links, but leaves the marker of where the true one ended.
 	var fakes []chain.Link

@@ -159,15 +159,11 @@ func (t *Trial) Order(fault workload.Fault, own func() chain.Ref, now time.Time)
 	return order
 }
 
-// leak returns the key that a section had so many links ago. Only seeded keys can be had,
-// and the promises assume that no live key leaks. So at the latest it is the last seeded key that has expired.
+// leak returns the key that a section had so many links ago. Only seeded keys
+// can be had, so at the latest it is the last of those that has a successor.
 func (t *Trial) leak(own chain.Ref, back int, now time.Time) *chain.Key {
 	steps := t.Genesis.Section(own.Prefix.First()).Steps()
-	at := min(max(int(own.Generation)-back, 0), len(steps)-1)
-	for at > 0 && steps[at].Parent.Live(t.Genesis.Network, now) {
-		at--
-	}
-	old := &steps[at].Parent
+	old := &steps[min(max(int(own.Generation)-back, 0), len(steps)-1)].Parent
 	ref := old.Ref(t.Genesis.Network)
 	t.mu.Lock()
 	defer t.mu.Unlock()

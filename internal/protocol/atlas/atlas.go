@@ -81,6 +81,9 @@ func Open(e *env.Env) (*Atlas, error) {
 	e.Counters.Rivals, a.refused = uint64(len(verifier.Rivals())), verifier.RivalRevisions()
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
 	a.evidence.open(e.Store)
+	if a.Anchor() {
+		a.FollowAll()
+	}
 	return a, nil
 }
 

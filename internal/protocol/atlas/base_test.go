@@ -1,6 +1,7 @@
 package atlas_test
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"testing"
@@ -65,7 +66,7 @@ func TestANodeWithoutAPlaceTakesNothingFromTheTableOfTheSectionThatItVisits(t *t
 	}
 }
 
-func TestANodeFollowsADistantSectionOnlyWhileItsKeyIsLive(t *testing.T) {
+func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T) {
 	b := fourSections()
 	later := b.Branch()
 	later.Advance(5 * time.Hour)
@@ -75,13 +76,11 @@ func TestANodeFollowsADistantSectionOnlyWhileItsKeyIsLive(t *testing.T) {
 		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})
 		return a.Counts(key.Ref)
 	}
-	for _, self := range []quorum.PublicKey{anchor, {1}} {
-		if !follows(self, later.Now) {
-			t.Error("the node does not follow")
-		}
-		if follows(self, later.Now.Add(time.Hour)) {
-			t.Error("a link from an expired key was taken on its certificate alone")
-		}
+	if !follows(anchor, later.Now) {
+		t.Error("the anchor does not follow")
+	}
+	if follows(quorum.PublicKey{1}, later.Now) || follows(anchor, later.Now.Add(time.Hour)) {
+		t.Error("a link was taken on its certificate alone")
 	}
 }
 
@@ -182,14 +181,16 @@ func TestANewMemberPassesOnNoLinkFromBeforeItHadItsSeat(t *testing.T) {
 	b := fourSections()
 	later := b.Branch()
 	later.Advance(time.Minute)
-	later.Renew(later.At("11"))
+	key := later.Renew(later.At("11"))
 	distant := later.Last()
 	later.Advance(time.Minute)
 	roster := later.Change(later.At("00")).Roster
 	for self, want := range map[quorum.PublicKey]int{roster[0]: 1, roster[len(roster)-1]: 0} {
 		a := open(t, b, self, later.Now)
 		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})
-		if got := len(a.Arrived([]chain.Link{distant}).Links); got != want {
+		arrived := a.Arrived([]chain.Link{distant})
+		a.Learn(&chain.Proof{Trail: later.Trail(home, key.Ref)})
+		if got := len(cmp.Or(a.News(key.Ref, arrived), new(chain.Proof)).Links); got != want {
 			t.Errorf("seat %d passes on %d links, want %d", roster.Seat(self), got, want)
 		}
 	}

@@ -267,9 +267,6 @@ func (a *Atlas) Proof(head chain.Ref, known chain.Known) (proof chain.Proof, who
 	if !ok {
 		return proof, false
 	}
-	if a.Follows(a.env.Now, head, known) {
-		return proof, true
-	}
 	trail, ok := a.Trail(head)
 	if LastPage(&proof) {
 		proof.Trail = trail.Get()
@@ -283,7 +280,7 @@ func (a *Atlas) Brief(head chain.Ref, known chain.Known) (proof chain.Proof) {
 		return proof
 	}
 	proof, ok := a.Prove(head, known)
-	if ok && LastPage(&proof) && !a.Follows(a.env.Now, head, known) {
+	if ok && LastPage(&proof) {
 		proof.Trail = a.warrant(head)
 	}
 	return proof

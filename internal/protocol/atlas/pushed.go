@@ -9,13 +9,13 @@ import (
 )
 
 // Each end of a message names the key that it holds of the other. The certificate and the receipt then bring the links since.
-// Links from a live key need no trail, so no relay has a part in that.
+// Former members may have signed them, so the receiver asks for a trail before it takes them.
 
 // MaxPushed is the most links that ride along with mail. A longer chain is
 // fetched, because many messages may be under way and each would bring a copy.
 const MaxPushed = 8
 
-// LinksSince returns the few links from a live key of the node's section to a later one, for the section
+// LinksSince returns the few links from one key of the node's section to a later one, for the section
 // at a far address. It returns none for a section that follows this one, and so has them sooner.
 func (a *Atlas) LinksSince(far address.Address, theirs, ours chain.Ref) []chain.Link {
 	if theirs.Generation >= ours.Generation || ours.Generation-theirs.Generation > MaxPushed {
@@ -26,33 +26,44 @@ func (a *Atlas) LinksSince(far address.Address, theirs, ours chain.Ref) []chain.
 	}
 	// After a merge this fails, since nothing says what the far section holds of the other side.
 	known := chain.Known{Scope: theirs.Prefix, Heads: []chain.Ref{theirs}}
-	if !a.Follows(a.env.Now, ours, known) {
+	if !a.Near(ours, known, MaxPushed) {
 		return nil
 	}
 	proof, _ := a.Prove(ours, known)
 	return proof.Links
 }
 
-// Arrived is Learn for links that came with mail. If they were news, it returns what the other members will need of
-// them.
-func (a *Atlas) Arrived(links []chain.Link) *chain.Proof {
+// Arrived is Learn for links that came with mail. It returns those that the node had never seen, for News.
+func (a *Atlas) Arrived(links []chain.Link) []chain.Link {
 	if len(links) == 0 {
 		return nil
 	}
-	held, _ := a.Sift(links)
-	if !a.Learn(&chain.Proof{Links: links}) {
-		return nil
-	}
-	// A proof can be news and still hold much that was skipped, so this one is made from the archive.
-	proof := new(chain.Proof)
-	accepted, _ := a.Sift(links)
-	for _, link := range accepted {
-		same := func(other chain.Link) bool { return other.Parent == link.Parent }
-		if own, ok := a.Successor(link.Parent); ok && !slices.ContainsFunc(held, same) && a.memberSince(link.Birth) {
-			proof.Links, held = append(proof.Links, *own), append(held, link)
+	_, unseen := a.Sift(links)
+	if len(unseen) > 0 {
+		if _, seen := a.Candidate(unseen[0].Parent); seen {
+			unseen = nil // earlier mail has brought them
 		}
 	}
-	return proof
+	a.Learn(&chain.Proof{Links: links})
+	return unseen
+}
+
+// News returns what the other members will need to accept a key, once the node has accepted it by some links that
+// have arrived. It returns nil if there is nothing to pass on.
+func (a *Atlas) News(key chain.Ref, arrived []chain.Link) *chain.Proof {
+	// The links may hold much that was skipped, so the proof is made from the archive.
+	var links []chain.Link
+	accepted, _ := a.Sift(arrived)
+	for _, link := range accepted {
+		same := func(other chain.Link) bool { return other.Parent == link.Parent }
+		if own, ok := a.Successor(link.Parent); ok && !slices.ContainsFunc(links, same) && a.memberSince(link.Birth) {
+			links = append(links, *own)
+		}
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	return &chain.Proof{Links: links, Trail: a.warrant(key)}
 }
 
 // memberSince reports whether the node has had its seat since some time. Only members are handed

@@ -101,7 +101,7 @@ func (s *section) meetAnchors() {
 // adopt takes a census if it is that of the newest trusted key of the client's section, and the moves that came with it.
 func (s *section) adopt(census *chain.Census, moves chain.Moves) {
 	head := s.m.trust.head()
-	news := s.key.Key == nil || s.key.Generation < head.Generation
+	news := s.key.Key == nil || s.key.Ref != head.Ref // a key that replaces a rival may have a lower generation
 	if census == nil || !news && (!s.current() || len(moves)+len(s.moves) == 0) {
 		return
 	}

@@ -250,6 +250,7 @@ type fetch struct {
 	then    func(error)
 	request call.Prove
 	section address.Prefix // of which the request says what is known
+	held    chain.Ref      // the head at the request's address, when the fetch began
 	pages   int
 	began   time.Time
 	// homeFetched says that the client's own section has been brought up to date too.
@@ -293,6 +294,7 @@ func (t *trust) checkClock(sc *scope, from *member, then func(error)) {
 // page is the rest of a fetch.
 func (t *trust) page(sc *scope, from *member, target address.Address, spent *Cost, then func(error)) {
 	f := &fetch{trust: t, scope: sc, from: from, spent: spent, then: then, began: t.m.now, section: t.verifier.Head(target).Prefix, homeFetched: target == t.home}
+	f.held = t.verifier.Head(target).Ref
 	lapsed := !t.live(t.head())
 	// A checkpoint is what keeps a node from leaving out the other side of a merge.
 	f.request = call.Prove{Address: target, Checkpoint: (lapsed || t.walks) && f.homeFetched}
@@ -313,12 +315,12 @@ func (f *fetch) askPage() {
 		return
 	}
 	f.pages++
-	f.request.Known, f.request.Revision = f.verifier.Known(f.section), f.verifier.Network().LatestID()
 	own := f.request.Address == f.home
 	if !f.walks {
 		f.request.Table = !own && !f.request.Checkpoint
 		f.request.Start = (own || f.request.Table) && (f.doubted && !own || !f.live(f.verifier.Head(f.request.Address)))
 	}
+	f.request.Known, f.request.Revision = f.known(), f.verifier.Network().LatestID()
 	ask(f.m, f.scope, f.from, f.request, PageTime, f.takePage)
 }
 
@@ -339,6 +341,8 @@ func (f *fetch) takePage(page call.Proved, err error) {
 	if err == nil {
 		f.m.section.adopt(page.Census, page.Moves)
 		f.m.section.lookAcross(page.Sibling)
+		f.compareBranches(nil)
+		return
 	}
 	if !IsMissing(err) {
 		f.then(err)
@@ -348,7 +352,7 @@ func (f *fetch) takePage(page call.Proved, err error) {
 		f.section = *wider
 	}
 	switch {
-	case !sameKnown(f.verifier.Known(f.section), f.request.Known), f.request.Revision != f.verifier.Network().LatestID():
+	case !sameKnown(f.known(), f.request.Known), f.request.Revision != f.verifier.Network().LatestID():
 		f.askPage()
 	case !f.homeFetched:
 		f.fetchHome()

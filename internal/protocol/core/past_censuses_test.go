@@ -17,17 +17,21 @@ import (
 type turnover struct {
 	*network
 	source  []*node
-	leader  *node         // of the source
-	past    []call.Status // three live keys of the destination, all of whose members have left
-	answers []func()      // to be given outside any machine's turn
+	leader  *node                       // of the source
+	past    []call.Status               // three live keys of the destination, all of whose members have left
+	trails  map[chain.Ref][]chain.Vouch // to those keys, as the relay has kept them
+	answers []func()                    // to be given outside any machine's turn
 }
 
 func newTurnover(t *testing.T) *turnover {
-	w := &turnover{network: newNetwork(t, 2).warm()}
+	w := &turnover{network: newNetwork(t, 2).warm(), trails: map[chain.Ref][]chain.Vouch{}}
 	founders := slices.Clone(w.nodes[2*seats : 3*seats])
 	noteKey := func() {
 		w.run(30 * time.Second)
 		w.past = append(w.past, w.status(founders[1]))
+		ask := &peer.Ask{Address: founders[1].Address}
+		tell := only[*peer.Tell](w.tell(w.nodes[3*seats], secret("stranger").Public(), ask))[0]
+		w.trails[tell.Key] = tell.Proof.Trail
 	}
 	noteKey()
 	n := w.add(founders[0].Address)
@@ -122,7 +126,9 @@ func (w *turnover) besideRelay(lies bool) time.Duration {
 		w.answers = append(w.answers, func() {
 			tell := w.linksTo(key, *ask)
 			tell.Census = &key.Census
-			w.send(to, from.Key, &peer.Answer{Packet: packet.ID(w.Network), Cargo: peer.Cargo{Body: peer.Encode(tell)}})
+			answer := &peer.Answer{Packet: packet.ID(w.Network), Cargo: peer.Cargo{Body: peer.Encode(tell)}}
+			answer.Subject, answer.Trail = &key.Ref, w.trails[key.Ref]
+			w.send(to, from.Key, answer)
 		})
 		return false
 	}

@@ -107,10 +107,14 @@ func TestAPlantedTrailDoesNotStopReceipts(t *testing.T) {
 	w := newRealNetwork(t, 2, 1)
 	far := w.nodes[3*realSeats:]
 	old := w.status(far[0]).Ref
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool { // so that the anchor is not told
+		return to != w.nodes[0].Key || !slices.Contains(far, from)
+	}
 	w.turn(far[realSeats-1], core.Leave{}) // ordinary churn gives the far section a new key
 	if w.run(10 * time.Second); w.status(far[0]).Ref == old {
 		t.Fatal("no handover")
 	}
+	w.pass = nil
 	w.plantTrail(old)
 	s := w.writer(0)
 	message := s.write(1, 1)
@@ -136,7 +140,9 @@ func TestAPlantedTrailDoesNotStopReceipts(t *testing.T) {
 
 // renewedFarSection returns a small network whose last section has just renewed, with its key before that.
 func renewedFarSection(t *testing.T) (w *network, old chain.Ref) {
-	w = newNetwork(t, 2)
+	w = newAlteredNetwork(t, 2, func(config *genesis.Config) { // an anchor is told of every key
+		config.Nodes[0].Anchor, config.Nodes[3*seats].Anchor = false, true
+	})
 	far := w.nodes[3*seats]
 	for old = w.status(far).Ref; w.status(far).Ref == old; {
 		w.run(10 * time.Second)
@@ -217,7 +223,7 @@ func TestAProposalCarriesOnlyWhatItsCoordinatorHasChecked(t *testing.T) {
 	orphan := chain.Link{Statement: chain.Statement{Parent: quorum.Hash{1}, Birth: w.now}}
 	a := w.reopen(w.nodes[0])
 	a.Learn(&chain.Proof{Links: []chain.Link{orphan}, Trail: trail})
-	proof := a.Arrived(append(links, twin, orphan))
+	proof := a.News(trail[0].For, a.Arrived(append(links, twin, orphan)))
 	if len(proof.Links) != len(links) || len(proof.Trail) > 0 {
 		t.Errorf("it passes on %d links of which %d are good, and %d unsigned vouches", len(proof.Links), len(links), len(proof.Trail))
 	}

@@ -160,9 +160,11 @@ func (in *Inbox) Certified(from quorum.PublicKey, m *peer.Certified) {
 		return // it certifies no mail
 	}
 	a.presented++
-	news := in.Atlas.Arrived(m.Links)
+	arrived := in.Atlas.Arrived(m.Links)
 	m.Links = nil
-	in.Trust.Admit(certificate.Key, in.Prover(certificate.Key, from), func() { in.record(a, m, news) })
+	in.Trust.Admit(certificate.Key, in.Prover(certificate.Key, from), func() {
+		in.record(a, m, in.Atlas.News(certificate.Key, arrived))
+	})
 }
 
 // record puts a parcel in its inbox, and has the receipt signed.

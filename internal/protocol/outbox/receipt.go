@@ -43,10 +43,11 @@ func (r *Receipts) Receipted(from quorum.PublicKey, m *peer.Receipt) {
 	if r.stranded() {
 		d.stranding.receipted = r.Env.Now
 	}
-	if news := r.Atlas.Arrived(m.Links); news != nil {
-		r.shareNews(d, news)
-	}
+	arrived := r.Atlas.Arrived(m.Links)
 	r.Trust.Admit(receipt.Key, r.Prover(receipt.Key, from), func() {
+		if news := r.Atlas.News(receipt.Key, arrived); news != nil {
+			r.shareNews(d, news)
+		}
 		if !r.pending.alive(d) {
 			return
 		}

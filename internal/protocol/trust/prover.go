@@ -53,7 +53,7 @@ func (p *prover) suffices(ask *peer.Ask, head chain.Trusted) bool {
 
 // wantsTrail reports whether an asker can come to trust a key only by a trail.
 func (p *prover) wantsTrail(ask *peer.Ask, key chain.Ref) bool {
-	return !ask.Checkpoint && atlas.Lacks(ask.Known, key) && !p.atlas.Follows(p.env.Now, key, ask.Known)
+	return !ask.Checkpoint && atlas.Lacks(ask.Known, key)
 }
 
 // needsTrail reports whether an asker can come to trust a head only by a trail that this node lacks.

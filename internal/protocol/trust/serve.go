@@ -72,12 +72,16 @@ func (s *Server) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 		if len(tell.Links()) > atlas.MaxPushed && arrival.Rank() >= longAnswers {
 			return
 		}
-		var subject *chain.Ref
-		if atlas.LastPage(&tell.Proof) && s.prover.wantsTrail(m, tell.Key) {
-			subject = &tell.Key
-		}
-		arrival.Answer(tell, subject)
+		s.answerRouted(arrival, m, tell)
 	})
+}
+
+func (s *Server) answerRouted(arrival *relay.Arrival, m *peer.Ask, tell *peer.Tell) {
+	var subject *chain.Ref
+	if atlas.LastPage(&tell.Proof) && s.prover.wantsTrail(m, tell.Key) {
+		subject = &tell.Key
+	}
+	arrival.Answer(tell, subject)
 }
 
 // ListDark answers a search for the members of a neighbour that is cut off, and reports whether it could. The asker can
@@ -89,13 +93,13 @@ func (s *Server) ListDark(arrival *relay.Arrival) bool {
 		return false
 	}
 	head := s.atlas.Head(m.Address)
-	if !s.atlas.Live(head.Key) || s.prover.wantsTrail(m, head.Ref) || !s.atlas.Near(head.Ref, m.Known, atlas.MaxPushed) {
+	if !s.atlas.Live(head.Key) || !s.atlas.Near(head.Ref, m.Known, atlas.MaxPushed) {
 		return false
 	}
 	m.Brief = false
 	tell, _ := s.prover.tell(m, head)
 	if tell.Census != nil {
-		arrival.Answer(tell, nil)
+		s.answerRouted(arrival, m, tell)
 	}
 	return tell.Census != nil
 }

@@ -150,6 +150,19 @@ func (t *Trust) Changed() {
 	if own, serving := t.atlas.Serving(); serving && t.announced != own.Ref.ID {
 		t.announced = own.Ref.ID
 		t.toNeighbours(t.NewHello(false))
+		t.tellAnchors(own)
+	}
+}
+
+// tellAnchors has each distant anchor fetch the section's new key. An anchor takes links without a trail, so it must
+// have the real one before former members can show it another. Over a third of the members tell, and so an honest one.
+func (t *Trust) tellAnchors(own *atlas.Section) {
+	near := append([]atlas.Section{*own}, t.atlas.Neighbours()...)
+	for _, anchor := range t.env.Net.Latest().Contacts() {
+		hears := slices.ContainsFunc(near, func(section atlas.Section) bool { return section.Roster.Has(anchor.Key) })
+		if !hears && Rank(own.Roster, t.env.Self.Key, anchor.Key) < own.Roster.Witnesses() {
+			t.env.Send(anchor, t.NewHello(false))
+		}
 	}
 }
 
@@ -237,6 +250,8 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 				t.History.noteKeeper(from, m.Head)
 			}
 		})
+	} else if t.atlas.Anchor() && t.atlas.Live(t.atlas.Head(m.Head.Prefix.First()).Key) {
+		t.fetcher.await(m.Head, from, func() {})
 	}
 	t.Forks.offer(from, m.Forks)
 }
