@@ -10,7 +10,7 @@ State: fixed.
 The sender's first new message was ranked just above what the section remembered, and so below its own lost mail.
 A sender that saved a message during the outage also deleted the record of its last stream, and so never asked whether that was lost.
 
-**Fix.** Mail that is handed back is not compared by rank. A sender that has seen a rollback, or whose section was lately founded again, ranks its mail by its clock at least. The Go client keeps the earlier stream's name until it has asked about it.
+**Fix.** Mail that is handed back is not compared by rank. A sender that has seen a rollback, or whose section was lately founded again, ranks its mail by its clock at least. The Go client keeps the earlier stream's name until it has asked about it. The TypeScript client does not, so after two restarts it may not report that loss.
 A reader that has already had the later mail marks the earlier as late: see [the journal](../gaps.md).
 
 **Test.** `TestMailThatIsHandedBackMayBeOutranked`, in `internal/protocol/core`. `TestASenderRanksItsMailAboveWhatIsLost` and `TestMailOfAnEarlierStreamThatReturnsIsLate`, in `client`.

@@ -93,6 +93,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 
 ## Late mail
 
+- [RB9](RB9.md): If over half of a recipient's section loses mail while its outbox is in doubt, as after a long outage, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAnOutboxInDoubtPassesAGap`)
 - [HG38](HG38.md): If a router forgets a gateway's connections, it sends nothing for over 45 s. Nothing is lost. (`TestOpenBugs/HG38`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)

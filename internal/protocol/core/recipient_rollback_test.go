@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -103,6 +104,31 @@ func TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack(t *testing
 	third := w.call(w.nodes[1], call.Send{Messages: s.write(1, 1)})
 	w.run(10 * time.Second)
 	w.answeredAt(third, s.at)
+}
+
+func TestAFullWindowBehindAGapArrives(t *testing.T) {
+	t.Parallel()
+	w, s := losingALetter(t)
+	for _, wait := range []time.Duration{2 * time.Minute, 10 * time.Second} {
+		var id call.ID
+		for range 10 {
+			id = w.call(w.nodes[0], call.Send{Messages: s.write(3, mail.MaxPayload)})
+			w.run(time.Millisecond)
+		}
+		w.run(wait)
+		w.answeredAt(id, s.at)
+	}
+}
+
+func TestAnOutboxInDoubtPassesAGap(t *testing.T) {
+	t.Parallel()
+	w, s := losingALetter(t)
+	for _, n := range w.nodes[:seats] {
+		core.Suspect(n.machine, s.stream)
+	}
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.run(5 * time.Minute)
+	knownbug.Expect(t, "RB9", "has no receipt", knownbug.If(w.outcome(id) != nil, "the letter has no receipt"))
 }
 
 // The sender was away when the receipt came, and asks for it once that has expired.
