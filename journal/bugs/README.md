@@ -6,17 +6,19 @@ What the design cannot do is in [the limits](../../docs/limits.md).
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
 
 **To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below.
-To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three together.
+To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`, which holds the three together, and writes the files' titles into [the known issues](../../README.md#known-issues).
 
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [LO27](LO27.md): If a restore forks a key, and `checkpoint` chooses a branch, members on the other branch never come over. Mail with receipts that only they hold is never read. (`TestOpenBugs/LO27`)
 - [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
+- [LO25](LO25.md): If a reader has the start of a file when it turns to a salvage, it hands the file out as incomplete and empty. A program that skips IDs that it has then loses the whole file. (`TestOpenBugs/LO25`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
 - [KN5](KN5.md): Accepted mail stays in a section that has lost its quorum, if its certificate is two keys old or its recipient is there too. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`)
 - [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
+- [WA27](WA27.md): TypeScript's `receive` can yield hundreds of messages after its signal has aborted, or after `close()`. The latter come again. Nothing is lost. (`TestOpenBugs/WA27`)
 - [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
@@ -70,6 +72,7 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [HG19](HG19.md): An open TypeScript client that has neither sent nor read for six hours needs the anchors for its next message. The message waits. (`TestOpenBugs/HG19`)
 - [HG20](HG20.md): In a browser, mail for a hundred recipients in a section that is down makes other mail late, and drains fail. Over plain HTTP a few are enough. (`TestOpenBugs/HG20`)
 - [HG26](HG26.md): The default mailbox holds only three files of 64 MiB. Four that come at once can all stall, until one is discarded. (`TestOpenBugs/HG26`)
+- [HG37](HG37.md): If a section loses its quorum, and the member that a running reader follows survives, `--salvage` gives that reader nothing until it is restarted. (`TestOpenBugs/HG37`)
 
 ## A node stays down or out
 
@@ -123,3 +126,8 @@ To open one, do the reverse. `go test ./internal/lab/knownbug` holds the three t
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)
 - [K43](K43.md): A node, and very rarely a client, is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth. (`TestNoLinkComesTwiceInAMerge`)
+
+## In the tests
+
+- [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
+- [KN16](KN16.md): Eight open bugs are shown only by long runs, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

@@ -46,8 +46,12 @@ func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 	bugs, _ := fs.Glob(root, "journal/bugs/*[0-9].md")
 	open := ids(t, root, `\A# `+id+`\. .*\n\nState: open`, bugs...)
-	marked := ids(t, root, `(?:(?:knownbug\.Expect|knownBug)\([\w.]+,|\{bugID:) "`+id+`"`, tests...)
-	elsewhere := ids(t, root, `(?s)\A# `+id+`\..*State: open.*\n\*\*Test\.\*\* .make `, bugs...) // shown by a target of their own
+	const expected = `(?:(?:knownbug\.Expect|knownBug)\([\w.]+,|\{bugID:) "` + id + `"`
+	marked := ids(t, root, expected, tests...)
+	// Only a long run shows these, so a bug escapes CI only by a row in that table.
+	elsewhere := ids(t, root, `(?m)^\| \[`+id+`\]`, "journal/bugs/KN16.md")
+	marked = append(marked, "KN16")
+	Expect(t, "KN16", "CI shows none", If(len(elsewhere) > 0, "CI shows none of %v", elsewhere))
 	if shown := slices.Compact(slices.Sorted(slices.Values(slices.Concat(marked, elsewhere)))); !slices.Equal(shown, open) {
 		t.Errorf("the journal's open bugs are\n%v, and tests are expected to fail for\n%v", open, shown)
 	}

@@ -1,0 +1,30 @@
+# KN15. Some tests demand less than they once did
+
+State: open.
+
+**Found by.** A review of the changes to tests between aae01a19 and 626e01b6. It searched for deleted functions, skips and changed numbers, so it may have missed some.
+
+**How it showed.** Fourteen tests, attackers or checks had been loosened, several after they failed.
+
+| Commit | What was loosened | Today |
+|---|---|---|
+| b7f0f69e, 4f2046e7 | The lab's old-key attacker got only expired keys, and two tests of rival branches were weakened or deleted. | Restored with the fix of [HO2](HO2.md). |
+| 83e436b7 | The tests of [HU2](HU2.md) and [LD19](LD19.md) were deleted. | Restored. |
+| 769b5170, 11e2fb2e, e30f40ff, 1ec39abc | Five expected failures became tests of the weaker behaviour. | Restored, for [KN6](KN6.md), [KN7](KN7.md), [KN8](KN8.md), [KN10](KN10.md) and [KN11](KN11.md). |
+| bef4af26 | A restored founder's test got four founders in place of one. | Restored, for [KN9](KN9.md). |
+| 810d8d26 | The test of an upgrade stops all nodes, and no longer checks that nothing is rejected. | Not restored. |
+| 08a82eca | In the simulator, a new stream must follow only the mail that was accepted before its client started. | Not restored. |
+| 6a212592 | The expected failure of [SD2](SD2.md) became an ordinary check, with no fix. | Not restored: [KN16](KN16.md). |
+| 5563442d | One test of the gateway retries a 429 without bound, and another waits until both copies have read the log. | Not restored. |
+| d13baa0c, 233d6d5f | A limit on traffic to dark sections leaves straight offers out. Members have 25 s to offer mail there, in place of 15. | The 15 s are an expected failure. |
+| d52a9dd9, 53a206fe, 3be1acaa, f3742a13 | Six bounds on cost followed the product, and four tests of the backoff went. | Not restored. [K45](K45.md) has like ones. |
+| f394e996, 25bb5dfd, 426936eb, 09533c09 | Four small bounds on cost were raised. | Not restored. |
+| 2b6ce8d7, d3d01d5d, e37dad4e | The gates of load control exit with 0 when they fail as [CR1](CR1.md). | So while CR1 is open. |
+| 36f07bb2 | The networks' identity was pinned, after another draw had failed a test for no known reason. | Not traced. |
+| e8106869 | CI gives each stage with a real clock the machine to itself. | Kept. No assertion changed. |
+
+**Cause.** Tests were made to follow the product, mostly with no review.
+
+**Fix.** In part, as the table says.
+
+**Test.** `TestANeighbourNamesTheMembersOfASectionThatIsCutOff` has an expected failure. The other demands that are not restored have none.

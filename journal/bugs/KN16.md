@@ -1,0 +1,24 @@
+# KN16. Eight open bugs have no expected failure that CI runs
+
+State: open.
+
+**Found by.** A review of the tests of the 42 bugs that were open at 626e01b6.
+
+**How it showed.** Thirteen of them only named a long run, so CI would not notice if one got worse, or went away.
+
+**Cause.** The test of the list excused any bug whose test was a target of `make`.
+
+**Fix.** In part. That test now excuses only the bugs in the table below. AC1 has a test of a few nodes, DN1's no longer needs `-long`, and LA3, AU1 and CA2 are shown on simulated cores.
+
+| Bug | Why it has none |
+|---|---|
+| [CO4](CO4.md) | `stale-sections.json` passes on three simulated cores. The real run needs five cores of its own. |
+| [CA1](CA1.md) | `busy-partition.json` passes in the simulator. The real run needs seven cores of its own. |
+| [HT1](HT1.md) | Not tried. It has 8,000 simulated nodes, and when the hostile member leads differs from build to build. |
+| [EV1](EV1.md) | Not tried. Its cause is unknown, and the judge of its run allows the refusal. |
+| [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
+| [SD2](SD2.md) | No seed is known to fail today, and an earlier script did not show it. |
+| [SD3](SD3.md) | No seed is known to fail today. |
+| [SD4](SD4.md) | Not tried. Its seeds draw other runs after each change, and have not been made scripts. |
+
+**Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.
