@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"os"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/quorum"
@@ -14,6 +15,9 @@ func (c *Config) openStore() (*store, *quorum.Secret, error) {
 	}
 	if c.Dir == "" {
 		return nil, nil, errors.New("a client with a DB needs a Dir too")
+	}
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return nil, nil, err
 	}
 	db := boltfile.Borrow(c.DB)
 	if err := db.Update(c.moveState); err != nil {

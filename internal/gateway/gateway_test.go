@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -122,15 +123,41 @@ func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
 	}
 }
 
-func TestADirectoryWithoutItsJournalIsRefused(t *testing.T) {
+// Only a journal of format 5 has the client's records, and so is whole by itself.
+func TestHalfADirectoryIsRefused(t *testing.T) {
+	for format, needed := range map[int][]string{4: {"journal.db", "client"}, 5: {"journal.db"}} {
+		for _, lost := range needed {
+			config := offline(t)
+			if format == 4 {
+				format4(t, config, "a")
+			} else {
+				g := open(t, config)
+				check(t, errors.Join(g.submit(posted("a", bob, nil)), g.Close()))
+			}
+			refusedWithout(t, config, lost)
+		}
+	}
+}
+
+func refusedWithout(t *testing.T, config Config, lost string) {
+	t.Helper()
+	check(t, os.RemoveAll(filepath.Join(config.Client.Dir, lost)))
+	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {
+		t.Errorf("without %s: %v", lost, err)
+	}
+}
+
+func TestAJournalAloneBecomesAWholeDirectory(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
-	g.submit(posted("a", bob, nil))
-	g.Close()
-	os.Remove(filepath.Join(config.Client.Dir, "journal.db"))
-	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "unknown") {
-		t.Error(err)
+	check(t, g.submit(posted("a", bob, nil)))
+	salt := g.saltOf("a")
+	check(t, errors.Join(g.Close(), os.RemoveAll(clientDir(config.Client.Dir))))
+	if g = open(t, config); g.saltOf("a") != salt {
+		t.Error("the message is signed anew")
 	}
+	check(t, g.Close())
+	refusedWithout(t, config, "journal.db")
 }
 
 func TestWhoMayCall(t *testing.T) {

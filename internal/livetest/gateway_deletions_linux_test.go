@@ -1,6 +1,7 @@
 package livetest
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -151,6 +153,7 @@ func gatewayWithAnOldMemoryKnowsOfDeletions(l *live) {
 }
 
 // A backup of a running gateway takes its files one by one. Here the journal is the older, and lacks a key that the client has saved.
+// Only a state of format 4 can be torn like that.
 func gatewayIsRestoredFromATornBackup(l *live) {
 	secrets, g := [2]*quorum.Secret{secretIn("11"), secretIn("10")}, l.fickleGateway()
 	bob, carol, state := client.IdentityOf(secrets[0]), client.IdentityOf(secrets[1]), l.stateOf("me", "gateway")
@@ -161,14 +164,36 @@ func gatewayIsRestoredFromATornBackup(l *live) {
 	g.post("b", bob, "b", 0)
 	g.post("c", carol, "c", 0)
 	g.restart(false, func() {
+		journal := filepath.Join(state, "journal.db")
+		l.check(os.Rename(journal, filepath.Join(state, "client", "client.db"))) // a client reads only its own buckets
 		restoreClient = l.backUp(filepath.Join(state, "client"))
 		restoreAll()
 		restoreClient()
+		l.toFormat4(journal)
 	})
 	g.answers(http.StatusOK, http.MethodPost, "c", carol)
 	l.holds(secrets[1], "c")
 	g.answers(http.StatusOK, http.MethodPost, "b", bob)
 	l.holds(secrets[0], "a", "b")
+}
+
+// toFormat4 takes the client's records out of a gateway's journal.
+func (l *live) toFormat4(journal string) {
+	db, err := boltfile.Open(journal)
+	l.check(err)
+	err = db.Update(func(tx *boltfile.Tx) error {
+		state, format := tx.Bucket([]byte("state")), tx.Bucket([]byte("format"))
+		var keys [][]byte
+		err := state.ForEach(func(key, _ []byte) error {
+			keys = append(keys, slices.Clone(key))
+			return nil
+		})
+		for _, key := range keys {
+			err = errors.Join(err, state.Delete(key))
+		}
+		return errors.Join(err, format.Delete([]byte("united")), format.Put([]byte("format"), []byte("4")))
+	})
+	l.check(errors.Join(err, db.Close()))
 }
 
 // One caller's calls go to two gateways in turn, as behind a load balancer.
