@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -94,6 +95,31 @@ func (f *fileCopy) sum(content io.Reader) (size int64, err error) {
 		}
 	}
 	return size, nil
+}
+
+// sumIfWhole notes the hashes of a copy that has none, unless it is lost or has the wrong size.
+func (f *fileCopy) sumIfWhole(e *mail.Envelope) error {
+	if f.content == nil {
+		return nil
+	}
+	size, err := f.sum(io.NewSectionReader(f.content, 0, e.Size+1))
+	if err != nil || size != e.Size {
+		f.sums = nil
+	}
+	return err
+}
+
+// sumLate saves the hashes of a file whose copy was not whole when it was migrated, if it is whole now.
+func (p *post) sumLate() error {
+	if len(p.copy.sums) > 0 {
+		return nil
+	}
+	if err := p.copy.sumIfWhole(p.opening.Envelope); err != nil || len(p.copy.sums) == 0 {
+		return err
+	}
+	p.save(wire.Encode(wire.Func(p.code)))
+	p.c.store.add(nil) // no record of the machine need follow
+	return p.c.store.sync()
 }
 
 // open finds the copy that an earlier client has written, unless that is lost.
@@ -184,6 +210,10 @@ func (s *Sending) Mend(content io.Reader) error {
 	s.stream.c.driver.mu.Lock()
 	kept.close()
 	kept.content = mended.content
+	err := s.post.sumLate()
 	s.stream.c.driver.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	return s.Intact()
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
@@ -25,7 +23,7 @@ var migrations = []migration{
 	sumCopies,
 }
 
-// sumCopies makes format 4, in which a file's record has the hashes of its parts.
+// sumCopies makes format 4, in which a file's record has the hashes of its parts, once its copy has been whole.
 func sumCopies(bucket *boltfile.Bucket, dir string) error {
 	var posts []clientcore.Record
 	err := bucket.ForEach(func(key, value []byte) error {
@@ -36,12 +34,9 @@ func sumCopies(bucket *boltfile.Bucket, dir string) error {
 		if err := wire.Decode(value, wire.Func(p.codeLetter)); err != nil {
 			return err
 		}
-		file, err := os.Open(copyPath(dir, p.opening.Salt))
-		if err == nil {
-			defer file.Close()
-			_, err = p.copy.sum(file)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.copy.path = copyPath(dir, p.opening.Salt)
+		defer p.copy.close()
+		if err := errors.Join(p.copy.open(), p.copy.sumIfWhole(p.opening.Envelope)); err != nil {
 			return err
 		}
 		posts = append(posts, clientcore.Record{Key: bytes.Clone(key), Value: wire.Encode(wire.Func(p.code))})

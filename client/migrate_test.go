@@ -3,11 +3,13 @@ package client
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -53,6 +55,27 @@ func TestAStoreIsMigratedWhollyOrNotAtAll(t *testing.T) {
 	if _, err := open(); err == nil || !strings.Contains(err.Error(), both) {
 		t.Errorf("the old client says %v, want %q", err, both)
 	}
+}
+
+// ToFormat3 takes the hashes out of the records of a directory's files.
+func ToFormat3(dir string) error {
+	db, err := boltfile.Open(filepath.Join(dir, stateFile))
+	if err != nil {
+		return err
+	}
+	records, err := (&store{db: db}).load()
+	for i, r := range records {
+		switch r.Key[0] {
+		case tableOwner:
+			r.Value[0] = 3
+		case tablePost:
+			var p post
+			err = errors.Join(err, wire.Decode(r.Value, wire.Func(p.code)))
+			records[i].Value = wire.Encode(wire.Func(p.codeLetter))
+		}
+	}
+	_, failure := write(db, records)
+	return errors.Join(err, failure, db.Close())
 }
 
 func TestAReceiptFileOfAnotherVersionIsRefusedWhateverItsFields(t *testing.T) {

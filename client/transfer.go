@@ -51,7 +51,8 @@ func (p *post) resumeTransfer(o *outgoing) error {
 	if o == nil {
 		return fmt.Errorf("%w: a file is being sent, and has no stream", ErrDamaged)
 	}
-	if err := p.copy.open(); err != nil {
+	if err := errors.Join(p.copy.open(), p.sumLate()); err != nil {
+		p.copy.close()
 		return err
 	}
 	if !p.c.config.Hold {

@@ -18,7 +18,7 @@ const described = { to: Hash, envelope: Envelope, salt: uint, seed: optional(Has
 
 /**
  * A file that has not ended. This one record fixes all its parts: the first follows `first`, and the pieces have the
- * hashes `sums`. Only a record that was migrated from format 5 lacks either.
+ * hashes `sums`. Only a record that was migrated from format 5 lacks either. Zeros stand for a hash that it lacks.
  */
 export const SavedFile = struct({ ...described, sums: list(Hash, maxPieces) });
 export type SavedFile = Decoded<typeof SavedFile>;
@@ -48,7 +48,10 @@ export class FileCopy {
     if (!(await this.bulk.names()).includes(name)) return undefined;
     const data = await this.bulk.get(name);
     const sum = hash(data);
-    if (sum !== (this.file.sums[number] ??= sum)) {
+    const { sums, envelope } = this.file;
+    const whole = data.length === Math.min(pieceSize, envelope.size - number * pieceSize);
+    if (whole && (sums[number] ?? zeros) === zeros) sums[number] = sum;
+    if (sum !== sums[number]) {
       throw new Error(`the store's piece ${name} is damaged; restore it, or delete it to give its file up`);
     }
     this.latest = { number, data };
@@ -66,7 +69,7 @@ export async function loadFiles(store: Store, bulk: Bulk, records: Records): Pro
     if (!files.some((file) => piece.startsWith(fileName(file)))) await bulk.delete(piece);
   }
   for (const file of files) {
-    const [copy, migrated] = [new FileCopy(bulk, file), file.sums.length === 0];
+    const [copy, migrated] = [new FileCopy(bulk, file), file.sums.length === 0 || file.sums.includes(zeros)];
     for (let number = 0; number * pieceSize < file.envelope.size; number++) {
       await copy.read(number);
       file.sums[number] ??= zeros;

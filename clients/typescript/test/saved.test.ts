@@ -8,7 +8,7 @@ import {
 } from "../src/index.js";
 import { start } from "../src/mail.js";
 import { SavedFile } from "../src/savedfile.js";
-import { decode, encode, utf8 } from "../src/wire.js";
+import { decode, encode, utf8, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
 type Records = Map<string, Uint8Array>;
@@ -193,6 +193,23 @@ describe("saved letters", { timeout: 600_000 }, () => {
       records.set(name, encode(SavedFile, { ...file, first, sums: [] })); // an empty list is spelled as false was
       records.set("owner", utf8(`5/${network.id}${identity.key}`));
       await finish(identity, records);
+      assert.deepEqual(await arrived(), ["before", "file", "last"]);
+    });
+  }
+
+  for (const harm of ["short", "missing"]) {
+    test(`a piece that is ${harm} at the migration from format 5 can be restored`, async () => {
+      const identity = new Identity();
+      const records = await backedUp(identity, content, 0);
+      const [name, file] = [...records].find(([key]) => key.startsWith("file-"))!;
+      const [pieceName, piece] = [...records].find(([key]) => key.startsWith("bulk-file-"))!;
+      // A piece that was missing has left zeros for its hash.
+      records.set(name, encode(SavedFile, { ...decode(SavedFile, file), sums: harm === "short" ? [] : [zeros] }));
+      if (harm === "short") {
+        records.set("owner", utf8(`5/${network.id}${identity.key}`)).set(pieceName, piece.slice(0, 100_000));
+        await assert.rejects(open(identity, storeOf(records)).then((client) => client.close()), /damaged/);
+      }
+      await finish(identity, records.set(pieceName, piece));
       assert.deepEqual(await arrived(), ["before", "file", "last"]);
     });
   }
