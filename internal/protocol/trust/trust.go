@@ -243,7 +243,7 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 		}
 		t.transmit(from, reply)
 	}
-	if t.follows(m.Head.Prefix) {
+	if t.follows(m.Head.Prefix) && !t.distracts(m.Head.Prefix) {
 		t.fetcher.askForCensus(from, m.Head)
 		t.fetcher.await(m.Head, from, func() {
 			if m.Rooted {
@@ -254,6 +254,14 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 		t.fetcher.await(m.Head, from, func() {})
 	}
 	t.Forks.offer(from, m.Forks)
+}
+
+// distracts reports whether a section is distant, and only seems near to an anchor whose own key is long out of date.
+// Every section greets an anchor, and their keys would crowd out the one that it needs first.
+func (t *Trust) distracts(section address.Prefix) bool {
+	home := t.atlas.Home().Prefix(address.MaxLen)
+	near := section.Overlaps(home) || section.Neighbours(home)
+	return t.atlas.Anchor() && !near && !t.atlas.Live(t.atlas.Own().Key)
 }
 
 // Revive takes an operator's checkpoint. The other nodes hear of the key in
