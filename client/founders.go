@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
@@ -41,38 +42,58 @@ func (d *Dossier) checkSignature(n *chain.Network, key *chain.Key) (unproven quo
 	return n.UnprovenAmong(key.Roster.Members(a.Certificate.Signers), d.Founders), nil
 }
 
-// lacksFounders reports whether d has a founder's sum without all its proofs.
-func (d *Dossier) lacksFounders(n *chain.Network) bool {
-	if d.Key == nil {
-		return false
+// unprovenFounders returns the signers without whose proofs d does not verify.
+func (d *Dossier) unprovenFounders(n *chain.Network) quorum.Roster {
+	key := cmp.Or(d.Key, n.Genesis())
+	if _, possible := n.Former(key.Roster, &d.Receipt.Attestation.Certificate); !possible && d.Key != nil {
+		return nil
 	}
-	if _, possible := n.Former(d.Key.Roster, &d.Receipt.Attestation.Certificate); !possible {
-		return false
-	}
-	unproven, _ := d.checkSignature(n, d.Key)
-	return len(unproven) > 0
-}
-
-// verifyAsking is Dossier.Verify, once the founders have been asked for any proofs that d lacks.
-func verifyAsking(ctx context.Context, c *Client, d *Dossier, n *chain.Network) (Finding, error) {
 	finding, err := d.Verify(n)
 	if !errors.Is(err, ErrUnprovenFounders) {
-		return finding, err
+		return nil
 	}
 	unproven, _ := d.checkSignature(n, finding.Key.Key)
-	for _, key := range unproven {
-		proof, err := askPossession(ctx, c, n.Founders[n.Genesis().Roster.Seat(key)])
-		if err != nil {
-			return finding, fmt.Errorf("%w: founder %v: %w", ErrUnprovenFounders, key, err)
+	return unproven
+}
+
+// proveFounders gives some dossiers the proofs that they lack, as far as the founders answer. No stamp covers those, so
+// they can be added at any time.
+func proveFounders(ctx context.Context, c *Client, dossiers ...*Dossier) error {
+	n := c.revised(nil)
+	lacking := make([][]*Dossier, len(n.Founders)) // by seat
+	for _, d := range dossiers {
+		for _, key := range d.unprovenFounders(n) {
+			seat := n.Genesis().Roster.Seat(key)
+			lacking[seat] = append(lacking[seat], d)
 		}
-		d.Founders = append(slices.Clip(d.Founders), proof)
 	}
-	return d.Verify(n)
+	proofs, errs := make([]chain.Endorsement, len(lacking)), make([]error, len(lacking))
+	var asking sync.WaitGroup
+	for seat, founder := range n.Founders {
+		if len(lacking[seat]) > 0 {
+			asking.Go(func() { proofs[seat], errs[seat] = askPossession(ctx, c, founder) })
+		}
+	}
+	asking.Wait()
+	var absent quorum.Roster
+	for seat, founder := range n.Founders {
+		if errs[seat] != nil {
+			absent = append(absent, founder.Key)
+			continue
+		}
+		for _, d := range lacking[seat] {
+			d.Founders = append(slices.Clip(d.Founders), proofs[seat])
+		}
+	}
+	if len(absent) > 0 {
+		return fmt.Errorf("%w: no proof has come from %v", ErrUnprovenFounders, absent)
+	}
+	return nil
 }
 
 // askPossession calls a founder through a member, since it may have moved from where the network file lists it.
 func askPossession(ctx context.Context, c *Client, founder chain.Node) (proof chain.Endorsement, err error) {
-	ctx, cancel := context.WithTimeout(ctx, groupTime/2)
+	ctx, cancel := context.WithTimeout(ctx, stampTime)
 	defer cancel()
 	err = c.retryWith(ctx, func(member chain.Contact) error {
 		asking, cancel := context.WithTimeout(ctx, stampTime/2)

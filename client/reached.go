@@ -51,7 +51,7 @@ func (c *Client) receiptAt(ctx context.Context, member chain.Contact, request ca
 	if err := c.gathererAt(node).gather(ctx, d); err != nil {
 		return Delivery{}, err
 	}
-	finding, err := verifyAsking(ctx, c, d, c.revised(nil))
+	finding, err := d.Verify(c.revised(nil))
 	if err == nil && !time.Now().Before(finding.Expiry) {
 		err = errors.New("its receipt has expired")
 	}

@@ -123,6 +123,12 @@ func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
 	if len(dossiers) == 0 {
 		return nil
 	}
+	err := stampAll(ctx, c, dossiers)
+	return errors.Join(err, proveFounders(ctx, c, dossiers...))
+}
+
+// stampAll gives each of some receipts the stamp or the seal that it lacks.
+func stampAll(ctx context.Context, c *Client, dossiers []*Dossier) error {
 	n := c.revised(slices.MaxFunc(dossiers, func(a, b *Dossier) int { return len(a.Revisions) - len(b.Revisions) }).Revisions)
 	stamped := slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return d.needsStamp(n) })
 	_, err := c.eachGroup(ctx, stamped, c.fetchSeal)
@@ -176,8 +182,6 @@ func (c *Client) groupsOf(dossiers []*Dossier) [][]*Dossier {
 			need = d.Stamp.Stamp.ID(c.network, d.digest(c.network))
 		} else if len(d.Pages) > 0 {
 			need = d.digest(c.network)
-		} else if d.lacksFounders(c.network) {
-			need = wire.Sum(need[:], &d.Receipt.Attestation.Certificate.Signers)
 		}
 		groups[need] = append(groups[need], d)
 	}
@@ -196,8 +200,8 @@ func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 			return err
 		}
 	}
-	finding, err := verifyAsking(ctx, c, &p, c.revised(p.Revisions))
-	if err != nil {
+	finding, err := p.Verify(c.revised(p.Revisions))
+	if err != nil && !errors.Is(err, ErrUnprovenFounders) {
 		return err
 	}
 	if !time.Now().Before(finding.Expiry) {
@@ -205,7 +209,7 @@ func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 	}
 	for _, d := range group {
 		d.Network, d.Key, d.Revisions, d.Pages, d.Made = p.Network, p.Key, p.Revisions, p.Pages, p.Made
-		d.Founders, d.Stamp = p.Founders, nil
+		d.Stamp = nil
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,16 +177,18 @@ type receiptFile struct {
 	before  []byte
 }
 
-// save rewrites the file if the dossier has changed and is valid.
+// save rewrites the file if the dossier has changed, and is valid or lacks only founders' proofs.
 func (f receiptFile) save(network *chain.Network) (client.Finding, error) {
 	finding, err := f.dossier.Verify(network)
-	if err != nil {
+	if errors.Is(err, client.ErrUnprovenFounders) {
+		err = fail(exitExpired, err, "run this again when those founders are up")
+	} else if err != nil {
 		return finding, fail(exitInvalid, err, "that file was not changed")
 	}
 	if after := f.dossier.File(); !bytes.Equal(after, f.before) {
-		return finding, node.ReplaceFile(f.path, after)
+		return finding, cmp.Or(node.ReplaceFile(f.path, after), err)
 	}
-	return finding, nil
+	return finding, err
 }
 
 func stampVerdict(short int, trouble error) error {

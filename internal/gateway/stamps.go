@@ -146,8 +146,8 @@ func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
 
 // complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.
 func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
-	had := dossier.Stamp
-	if err := g.client.Complete(ctx, dossier); err != nil || dossier.Stamp == had {
+	had, proofs := dossier.Stamp, len(dossier.Founders)
+	if err := g.client.Complete(ctx, dossier); err != nil || dossier.Stamp == had && len(dossier.Founders) == proofs {
 		return err
 	}
 	return g.mustSave(g.journal.keepStamps(nil, []keptReceipt{{key: r.Key, was: r.Dossier, dossier: dossier}}))

@@ -4,6 +4,7 @@ import { base64 } from "@scure/base";
 import * as api from "./api.js";
 import { anchorsEnd, checkDated, fileOf, makeReceiptFile, parse, stampedDigest } from "./dossier.js";
 import { possesses, Possessions } from "./founders.js";
+import { within } from "./patience.js";
 import { latest } from "./revision.js";
 import { checkLogged, checkTimestamp, stampEnd, timeOf, type Timestamp } from "./stamp.js";
 import type { Verifier } from "./verifier.js";
@@ -23,7 +24,8 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
   const rival = verifier.revise(dossier.revisions) === "fork";
   const digest = () => stampedDigest(verifier.network, dossier);
   const until = (each: Timestamp) => checkTimestamp(verifier.network, digest(), each).until;
-  let denials = 0;
+  let [denials, unreached] = [0, 0];
+  let tooLate = false; // for a stamp, so that only the founders' proofs can be added
   let unproven: ReturnType<typeof checkDated>["unproven"] = [];
 
   /** A stamp is void if its anchors, or the checkpoint's, had been retired. Nobody may have known of that revision yet. */
@@ -40,7 +42,8 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
   function check(timestamp?: Timestamp): void {
     const finding = checkDated(verifier.network, receipt!, dossier, timestamp, possessions);
     unproven = finding.unproven;
-    must(timestamp || new Date() < finding.expiry, "the receipt has expired, so it is too late to stamp it");
+    tooLate = !timestamp && new Date() >= finding.expiry;
+    must(!tooLate || unproven.length > 0, "the receipt has expired, so it is too late to stamp it");
   }
 
   async function stamp(source: string, signal: AbortSignal): Promise<Timestamp> {
@@ -48,7 +51,6 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
       ({ dossier } = parse(verifier.network, await makeReceiptFile(verifier.network, source, receipt!, opening, key, signal)));
       verifier.revise(dossier.revisions);
       check();
-      await proveFounders(source, signal);
     }
     const answer = await api.stamp(source, digest(), latest(verifier.network).id, signal);
     verifier.revise(answer.revisions);
@@ -63,17 +65,21 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
     return until(offered) > until(had) ? offered : had;
   }
 
-  /** Calls the founders through a member, since they may have moved from where the network file lists them. */
-  async function proveFounders(source: string, signal: AbortSignal): Promise<void> {
+  /**
+   * Calls the founders through a member, since they may have moved from where the network file lists them.
+   * An absent one must not keep the file from its stamp: its proof can be added at any time.
+   */
+  async function proveFounders(source: string, over: AbortSignal): Promise<void> {
     const forwarder = source.replace(/\/via\/\w+\/\w+$/, "");
-    for (; unproven.length > 0; unproven.shift()) {
-      const { key, address } = unproven[0]!;
-      const proof = { key, signature: await api.possession(api.via(forwarder, address, key).api, signal) };
+    await Promise.allSettled(unproven.map(async ({ key, address }) => {
+      const ask = (signal: AbortSignal) => api.possession(api.via(forwarder, address, key).api, signal);
+      const proof = { key, signature: await within(stampTime / 2, over, ask) };
       must(possesses(verifier.network, proof), "a founder's proof of possession is false");
       possessions.push(proof);
+      unproven = unproven.filter((founder) => founder.key !== key);
       const founders = base64.encode(encode(Possessions, possessions));
       file = JSON.stringify({ ...JSON.parse(file.trimStart()), founders });
-    }
+    }));
   }
 
   if (best && counts(best)) check(best);
@@ -83,6 +89,8 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
 
   return async (source, signal) => {
     await proveFounders(source, signal);
+    must(unproven.length === 0 || ++unreached >= maxDenials, "the member reaches too few founders");
+    if (tooLate) return file;
     best = await (best && counts(best) ? seal(best, source, signal) : stamp(source, signal));
     must(counts(best), "the anchors were retired before the stamp was made");
     const { network } = verifier;

@@ -133,3 +133,24 @@ func TestAForgedFoundersSumReleasesNoMail(t *testing.T) {
 		t.Errorf("%d letters have arrived, want 1", letters)
 	}
 }
+
+func TestAStoredFoundersSumIsSignedAgainForAClient(t *testing.T) {
+	t.Parallel()
+	for depth := range 3 {
+		w := newNetwork(t, depth)
+		w.restartUnder(w.formerly())
+		w.run(5 * time.Second)
+		s := w.warm().writer(255)
+		w.restartUnder(w.genesis.Network)
+		w.run(5 * time.Second)
+		status := w.status(w.nodes[len(w.nodes)-1])
+		key := chain.Trusted{Key: &status.Key, Ref: status.Ref}
+		for _, n := range w.nodes[:seats] {
+			id := w.call(n, call.Receipt{Stream: s.stream, Number: 3, Pass: mail.NewPass(w.Network, s.secret, n.Key, w.now)})
+			w.run(5 * time.Second)
+			w.must("the receipt", w.outcome(id))
+			receipt := w.events[id][0].(call.Delivered).Attestation
+			w.must("its signature", receipt.Check(w.Network, key, key.Roster.Quorum()))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -12,7 +13,16 @@ import (
 // A frame's signatures are checked in one batch, and neither a good nor a bad one may rub off on another.
 func TestAReceiptInAFrameOfOthersIsJudgedByItself(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 1)
+	founders := newNetwork(t, 1)
+	judgeReceiptsInFrames(t, founders, "under the plain sum of founders' keys", founders.formerly().Summed())
+	joiners := newNetwork(t, 1)
+	joiners.restartUnder(joiners.formerly()) // where every member counts as having proved possession
+	joiners.run(5 * time.Second)
+	judgeReceiptsInFrames(t, joiners, "signed as a link would be", joiners.Domain)
+}
+
+// judgeReceiptsInFrames mixes good receipts with forged ones, of which one is signed in the wrong domain.
+func judgeReceiptsInFrames(t *testing.T, w *network, wrongly string, wrong quorum.Domain) {
 	victim, hostile := w.nodes[0], w.nodes[1].Key
 	nonce := byte(0)
 	propose := func() (writer, *peer.Propose) {
@@ -42,7 +52,7 @@ func TestAReceiptInAFrameOfOthersIsJudgedByItself(t *testing.T) {
 			certificate.Signers = certificate.Signers.With(len(s))
 			return certificate
 		},
-		"under the plain sum of founders' keys": quorum.Domain{ID: w.ID, Scheme: w.Scheme}.Summed().CertifyFor,
+		wrongly: wrong.CertifyFor,
 	} {
 		good, forged := release(w.Summed().CertifyFor), release(forge)
 		_, proposal := propose()

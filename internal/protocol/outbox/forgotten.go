@@ -35,6 +35,7 @@ func (r *Receipts) seek(s *send) {
 
 // Repeated takes the answer to seekReceipt, and gives it to the other members, who have forgotten as much.
 func (r *Receipts) Repeated(from quorum.PublicKey, receipt *mail.Attestation) {
+	r.renewed(from, receipt)
 	if _, asked := r.sought[receipt.Stream]; !asked {
 		return
 	}

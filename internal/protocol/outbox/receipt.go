@@ -28,7 +28,8 @@ type Receipts struct {
 	turns       *turns
 
 	// sought says when each stream's destination was last asked for its receipt.
-	sought map[mail.Stream]time.Time
+	sought   map[mail.Stream]time.Time
+	renewals map[mail.Stream]*renewal
 }
 
 // Receipted takes the answer to an attempt's certificate.
@@ -246,6 +247,8 @@ func (o *Outbox) Receipt(id call.ID, request call.Receipt) {
 		o.Env.Refuse(id, fmt.Errorf("%w: it has not heard of that message", mail.ErrGap))
 	case entry.Attestation == nil || request.Number > entry.Attestation.Position.Number:
 		o.Env.Refuse(id, mail.ErrPending)
+	case o.Atlas.FoundersSum(entry.Attestation):
+		o.Receipts.renewFor(id, request, entry.Released)
 	default:
 		o.Env.Reply(id, call.Delivered{Attestation: *entry.Attestation, Proof: o.calls.proof(entry.Attestation, request.Known)}, true)
 	}

@@ -1,0 +1,75 @@
+package outbox
+
+import (
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/delivery"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// No client takes a founder's sum from a node. So if a stored receipt is one, the destination is asked to sign again.
+
+// maxRenewalCalls bounds the calls that wait for one stream's new receipt.
+const maxRenewalCalls = 16
+
+// renewal is the calls that wait for a receipt in place of a founder's sum.
+type renewal struct {
+	calls []waitingCall
+	timer env.Timer
+}
+
+type waitingCall struct {
+	id      call.ID
+	request call.Receipt
+}
+
+// renewFor has a call answered with a new receipt for a position, or refused if none comes in time.
+func (r *Receipts) renewFor(id call.ID, request call.Receipt, position mail.Position) {
+	name := request.Stream
+	waiting := r.renewals[name]
+	if waiting == nil && len(r.renewals) < maxSought {
+		if r.renewals == nil {
+			r.renewals = map[mail.Stream]*renewal{}
+		}
+		waiting = new(renewal)
+		r.renewals[name] = waiting
+		r.Env.Set(&waiting.timer, delivery.ReclaimFor, func() { r.endRenewal(name, nil) })
+		r.Env.Charge(r.Env.Cause.Host, delivery.ResendWork)
+		defer r.AskAgain(name.Recipient, name, position) // once the call is listed
+	}
+	if waiting == nil || len(waiting.calls) == maxRenewalCalls {
+		r.Env.Refuse(id, mail.ErrPending)
+		return
+	}
+	waiting.calls = append(waiting.calls, waitingCall{id, request})
+}
+
+// renewed takes a receipt that may be the answer to renewFor.
+func (r *Receipts) renewed(from quorum.PublicKey, receipt *mail.Attestation) {
+	if r.renewals[receipt.Stream] == nil {
+		return
+	}
+	r.Trust.Await(receipt.Key, r.Prover(receipt.Key, from), func() {
+		if r.Atlas.Attested(receipt) == nil {
+			r.endRenewal(receipt.Stream, receipt)
+		}
+	})
+}
+
+// endRenewal answers a stream's calls. The receipt may be nil.
+func (r *Receipts) endRenewal(name mail.Stream, receipt *mail.Attestation) {
+	waiting := r.renewals[name]
+	if waiting == nil {
+		return
+	}
+	r.Env.Stop(&waiting.timer)
+	delete(r.renewals, name)
+	for _, c := range waiting.calls {
+		if receipt == nil || c.request.Number > receipt.Position.Number {
+			r.Env.Refuse(c.id, mail.ErrPending)
+			continue
+		}
+		r.Env.Reply(c.id, call.Delivered{Attestation: *receipt, Proof: r.calls.proof(receipt, c.request.Known)}, true)
+	}
+}
