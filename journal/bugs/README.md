@@ -15,10 +15,14 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
 - [LO25](LO25.md): If a reader has the start of a file when it turns to a salvage, it hands the file out as incomplete and empty. A program that skips IDs that it has then loses the whole file. (`TestOpenBugs/LO25`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
+- [LO33](LO33.md): If an anchor is removed with `--overlap 0s`, a gateway's receipts from between drafting and publishing become invalid for good, unless they are fetched before their key expires. (`TestOpenBugs/LO33`)
+- [LO40](LO40.md): If anchors are replaced by a draft from before the network's first stamp, `network stamps` exits with 0 too soon. Receipts that only a retired anchor has stamped then become invalid. (`TestOpenBugs/LO40`)
 - [KN5](KN5.md): Accepted mail stays in a section that has lost its quorum, if its certificate is two keys old or its recipient is there too. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`)
 - [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
+- [WA42](WA42.md): Once a section that is short of room forgets old streams, a running reader counts their mail as missed, though it has read it. The false count can hide a real loss. (`TestOpenBugs/WA42`)
 - [WA27](WA27.md): TypeScript's `receive` can yield hundreds of messages after its signal has aborted, or after `close()`. The latter come again. Nothing is lost. (`TestOpenBugs/WA27`)
+- [WA43](WA43.md): If a list of devices was edited under 626e01b6, and a device has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
 - [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
@@ -126,6 +130,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)
 - [K43](K43.md): A node, and very rarely a client, is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth. (`TestNoLinkComesTwiceInAMerge`)
+- [WA40](WA40.md): After a block or discard beside a `recv` that is behind, the next drain on that machine exits with 1, as if mail had been missed. Nothing is lost. (`TestOpenBugs/WA40`)
+- [WA41](WA41.md): A device that is removed and added again can fail a second drain for mail that it has already been told of. Nothing is lost. (`TestOpenBugs/WA41`)
 
 ## In the tests
 
