@@ -23,9 +23,9 @@ type owedReceipts struct{ config *client.Config }
 // owedReceipt is a message whose receipt is wanted.
 type owedReceipt struct {
 	path string
-	// File is the absolute path that was asked for. It is empty if a later message has asked for the same.
+	// File is the absolute path that was asked for. It gets a suffix if a later message asks for the same.
 	File       string `json:",omitempty"`
-	Unwritable bool   `json:",omitempty"` // File was, at the last try
+	Unwritable bool   `json:",omitempty"` // File was, so its name will do in any directory
 	To         client.Identity
 	Number     uint64 // as in client.Sending
 	Content    []byte
@@ -53,7 +53,7 @@ func (o owedReceipts) add(file string, r owedReceipt) (path string, err error) {
 		if other.File != r.File {
 			continue
 		}
-		other.File = ""
+		other.File += "." + filepath.Base(other.path)
 		if err := other.save(); err != nil {
 			return "", err
 		}
@@ -135,17 +135,22 @@ func dropUnsent(all []*owedReceipt) (err error) {
 	return err
 }
 
-// receiptFor returns the record that asked for a file, or nil.
-// A receipt that cannot have its own file may go to any that does not exist, oldest first.
+// receiptFor returns the record that asked for a file, or nil. It never guesses, but for a record of 626e01b6,
+// which names no file: the oldest of those goes to any that does not exist.
 func receiptFor(all []*owedReceipt, file string) *owedReceipt {
-	i := slices.IndexFunc(all, func(r *owedReceipt) bool { return r.File == file })
-	if _, err := os.Lstat(file); i < 0 && err != nil {
-		i = slices.IndexFunc(all, func(r *owedReceipt) bool { return (r.File == "" || r.Unwritable) && r.Dossier != nil })
+	_, missing := os.Lstat(file)
+	var other *owedReceipt
+	for _, r := range all {
+		moved := r.Unwritable && filepath.Base(r.File) == filepath.Base(file)
+		switch {
+		case r.File == file:
+			return r
+		case missing == nil || r.Dossier == nil:
+		case moved || r.File == "":
+			other = cmp.Or(other, r)
+		}
 	}
-	if i < 0 {
-		return nil
-	}
-	return all[i]
+	return other
 }
 
 // checkReceiptFile refuses to replace the content by its receipt, which does not hold it.

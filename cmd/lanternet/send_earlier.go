@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -14,13 +14,34 @@ import (
 // passOnEarlier waits until the messages of earlier runs are accepted, and so need this program no longer. It gives up
 // once none has moved for the timeout, and warns of those that are left.
 func (s *sendRun) passOnEarlier(ctx context.Context) {
-	var left []error
+	if left := s.awaitEarlier(ctx, accepted); len(left) > 0 {
+		s.progress("warning: %s from before still saved, but not accepted: %v; do not send it again; `%s` goes on with it",
+			count(len(left), "message"), left[0], s.resumeCommand(""))
+	}
+}
+
+func accepted(ctx context.Context, m *client.Sending) error {
+	_, err := m.Accepted(ctx)
+	return err
+}
+
+func delivered(ctx context.Context, m *client.Sending) error {
+	if err := accepted(ctx, m); err != nil { // which a refusal ends at once
+		return err
+	}
+	_, err := m.Delivered(ctx)
+	return err
+}
+
+// awaitEarlier waits until the messages of earlier runs have reached a stage, or none has moved for the timeout.
+// It returns why each that is left has not.
+func (s *sendRun) awaitEarlier(ctx context.Context, stage func(context.Context, *client.Sending) error) (left []error) {
 	moved := time.Now()
 	for waiting := s.before; len(waiting) > 0; {
 		m := waiting[0]
 		before, _ := m.Progress()
 		wait, cancel := context.WithDeadline(ctx, moved.Add(s.timeout))
-		_, err := m.Accepted(wait)
+		err := stage(wait, m)
 		cancel()
 		after, _ := m.Progress()
 		if err == nil || after > before {
@@ -34,23 +55,25 @@ func (s *sendRun) passOnEarlier(ctx context.Context) {
 		}
 		waiting = waiting[1:]
 	}
-	if len(left) > 0 {
-		s.progress("warning: %s from before still saved, but not accepted: %v; %s",
-			count(len(left), "message"), left[0], s.resumeHint())
-	}
+	return left
 }
 
 // goOn takes the messages of earlier runs through their stages. One that is stuck holds up only its own recipient's.
 func (s *sendRun) goOn(ctx context.Context, c *client.Client, write func(*sendResult, io.Writer)) (failed error) {
-	stuck := map[address.Address]bool{}
-	for _, sending := range s.before {
-		to := sending.Message.Stream.Recipient
-		if stuck[to] || failed != nil && !isMoving(ctx, sending) {
-			continue // It has had the timeout already, beside the message that failed.
+	for len(s.before) > 0 {
+		m := started{Sending: s.before[0], at: time.Now()}
+		s.before = s.before[1:]
+		if failed != nil && !hasReceipt(ctx, m.Sending) {
+			continue
 		}
-		if err := s.await(ctx, c, started{Sending: sending, at: time.Now()}, write); err != nil {
-			stuck[to], failed = true, errors.Join(failed, err)
+		err := s.await(ctx, c, m, write)
+		if err != nil && failed == nil {
+			others := func(other *client.Sending) bool { return other.Message.Stream.Recipient != m.Message.Stream.Recipient }
+			if slices.ContainsFunc(s.before, others) {
+				s.awaitEarlier(ctx, delivered)
+			}
 		}
+		failed = errors.Join(failed, err)
 	}
 	if s.receiptFile == "" {
 		return failed
@@ -61,11 +84,9 @@ func (s *sendRun) goOn(ctx context.Context, c *client.Client, write func(*sendRe
 	return errors.Join(failed, s.writeEarlierReceipt(ctx, c))
 }
 
-// isMoving reports whether a message has its receipt, or is a file of which some has arrived.
-func isMoving(ctx context.Context, m *client.Sending) bool {
+func hasReceipt(ctx context.Context, m *client.Sending) bool {
 	now, cancel := context.WithTimeout(ctx, 0)
 	defer cancel()
 	_, err := m.Delivered(now)
-	delivered, _ := m.Progress()
-	return err == nil || delivered > 0
+	return err == nil
 }

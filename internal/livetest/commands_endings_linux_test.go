@@ -175,7 +175,8 @@ func equalMessagesHaveReceiptsOfTheirOwn(l *live) {
 	_, err := l.net.Settle(l.ctx, func(int, int) {})
 	l.check(err)
 	var messages []string
-	for _, name := range []string{"never.json", "receipt.json"} { // the later message has taken the name over
+	for range 2 {
+		name := l.lastOwed()
 		l.lanternet(0, "", "send", "--resume", "--receipt", name)
 		file, err := os.ReadFile(filepath.Join(l.dir, name))
 		l.check(err)

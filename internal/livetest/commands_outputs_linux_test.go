@@ -15,6 +15,7 @@ func TestWhatCommandsWrite(t *testing.T) {
 	for name, test := range map[string]func(*live){
 		"recv acknowledges nothing that its output has lost": recvKeepsWhatItsOutputLoses,
 		"a wait is on disk before its command is printed":    waitIsSynced,
+		"a refusal holds up no other mail of a resume":       refusalHoldsUpNoOtherMailOfAResume,
 		"stamp goes on past a bad file":                      stampGoesOnPastABadFile,
 		"each receipt goes to its own file":                  receiptsGoToTheirOwnFiles,
 		"a receipt does not replace its content":             receiptDoesNotReplaceItsContent,

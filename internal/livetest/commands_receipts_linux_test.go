@@ -37,6 +37,39 @@ func (l *live) refusedBy(name string, flags ...string) string {
 	}
 }
 
+// lastOwed returns the file of the newest receipt that is waiting, which a resume for any other file names.
+func (l *live) lastOwed() string {
+	_, said := l.lanternet(1, "", "send", "--resume", "--receipt", "never-sent.json")
+	named := regexp.MustCompile("--receipt (.*)`").FindAllStringSubmatch(said, -1)
+	return filepath.Base(named[len(named)-1][1])
+}
+
+// Each recipient in turn refuses, while the other has a backlog of several windows.
+func refusalHoldsUpNoOtherMailOfAResume(l *live) {
+	const backlog = 4 * mail.Window
+	me := l.name("me", "0")
+	for _, names := range [][2]string{{"anna", "bob"}, {"bob", "anna"}} {
+		l.refusedBy(names[0])
+		to, err := client.ParseIdentity(l.word("keygen", names[1]))
+		l.check(err)
+		c, err := client.Open(client.Config{Network: l.net.Network, Secret: me, Dir: l.stateOf("me", "send"), Hold: true})
+		l.check(err)
+		for range backlog {
+			_, err := c.Queue(l.ctx, to, []byte("saved"))
+			l.check(err)
+		}
+		l.check(c.Close())
+		if out, _ := l.lanternet(exitSaved, "", "send", "--resume"); strings.Count(out, "delivered in") != backlog {
+			l.Errorf("%d of %d messages were delivered", strings.Count(out, "delivered in"), backlog)
+		}
+		l.check(os.RemoveAll(l.stateOf("me", "send")))
+		l.lanternet(0, "", "mailbox", names[0], "--reset", "me")
+		for code := exitSaved; code != 0; l.check(l.ctx.Err()) { // the refusal outlasts the reset for a moment
+			code, _ = l.attempt("", nil, "send", names[0], "again")
+		}
+	}
+}
+
 func receiptsGoToTheirOwnFiles(l *live) {
 	l.lanternet(0, "", "keygen", "me", "carl")
 	l.owe("anna", "first", "anna.json")
@@ -46,9 +79,10 @@ func receiptsGoToTheirOwnFiles(l *live) {
 
 	l.lanternet(0, "", "send", "--resume", "--receipt", "bob.json")
 	l.lanternet(1, "", "send", "--resume", "--receipt", "bob.json")
-	l.lanternet(0, "", "send", "--resume", "--receipt", "earlier.json")
+	earlier := l.lastOwed()
+	l.lanternet(0, "", "send", "--resume", "--receipt", earlier)
 	l.lanternet(0, "", "verify", "bob.json", "--to", "bob", "--payload", "third")
-	l.lanternet(0, "", "verify", "earlier.json", "--to", "bob", "--payload", "second")
+	l.lanternet(0, "", "verify", earlier, "--to", "bob", "--payload", "second")
 
 	l.refusedBy("carl")
 	l.attempt("", nil, "send", "--resume", "--receipt", "anna.json", "--timeout", "15s")

@@ -10,6 +10,8 @@ State: fixed.
 
 **Fix.** It goes on with the other recipients' messages, and writes a receipt that has come whatever else is pending. The exit code still tells of the stuck message.
 
-**Test.** `TestWhatCommandsWrite/each_receipt_goes_to_its_own_file`, in `internal/livetest`.
+The first version took a failure for a timeout that the others had shared. An independent test of the fix showed that a refusal, which comes at once, then cut them short.
+
+**Test.** `TestWhatCommandsWrite/each_receipt_goes_to_its_own_file` and `/a_refusal_holds_up_no_other_mail_of_a_resume`, in `internal/livetest`.
 
 **Cost.** None.

@@ -15,3 +15,5 @@ A renewal no longer retires its predecessor unless `--overlap` is given, so it v
 **Test.** `TestAReceiptStaysProofThroughAnyHistory`, in `internal/protocol/stamp`, checks every file after each step of random histories of slow renewals, rivals, changes of anchors and lost stores. `testdata/vectors/stamps.json` has the case for both clients. `TestARenewalMayTakeAnyTimeToSign` and `TestAChangeOfAnchorsIsNotPublishedOnceItsOverlapHasRunOut` are in `cmd/lanternet`. `TestAMemberCannotSpoilADossierWithRetiredAnchors` now replaces the anchors, since keeping them retires nobody.
 
 **Cost.** One more check of a checkpoint, for a file that is older than the latest revision. A draft that is too late must be made and signed again.
+
+An independent test of the fix found that 626e01b6's `sign` drops a draft's deadline, so the offline machines must be upgraded too. Refusing every such draft whose overlap has ended would also refuse the one that retires stolen keys.

@@ -8,7 +8,9 @@ State: fixed.
 
 **Cause.** A receipt that is owed did not record its file, and a resume wrote the oldest.
 
-**Fix.** It records the absolute path, and a resume writes only the receipt that asked for that path. A later message takes a path over. A receipt that has lost its path so, or could not be written there, or is from 626e01b6, goes only to a file that does not exist.
+**Fix.** It records the absolute path, and a resume writes only the receipt that asked for that path. A later message takes a path over, and the earlier receipt's gets a suffix. One that could not be written may go to the same name in another directory. A record of 626e01b6 names no file, and goes to any that does not exist.
+
+The first version let all three kinds go to any new file. An independent test of the fix got Anna's receipt into Ben's file again that way.
 
 **Test.** `TestWhatCommandsWrite/each_receipt_goes_to_its_own_file`, in `internal/livetest`.
 

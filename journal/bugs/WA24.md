@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** Each hint was written by hand.
 
-**Fix.** `home.commandLine` repeats `--identities`, `--network`, `--via` and `--node`, and quotes each word for the shell. `--resume` and `await` make no identity.
+**Fix.** `home.commandLine` repeats `--identities`, `--network`, `--via` and `--node`, and quotes each word for the shell. `--resume` and `await` make no identity. An independent test of the fix found that the warning about earlier mail named this run's receipt file, and it now names none.
 
 **Test.** `TestWhatCommandsWrite/the_printed_commands_work`, in `internal/livetest`.
 
