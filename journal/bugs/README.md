@@ -13,6 +13,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [LO27](LO27.md): If a restore forks a key, and `checkpoint` chooses a branch, members on the other branch never come over. Mail with receipts that only they hold is never read. (`TestOpenBugs/LO27`)
 - [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
+- [HO20](HO20.md): A quorum of a superseded, unexpired key can lead onto a false branch an anchor that was down for that handover, or a former anchor that has kept its key. The fork is reported. (`TestAnAnchorThatMissedAHandoverTakesNoFalseLink`)
 - [LO25](LO25.md): If a reader has the start of a file when it turns to a salvage, it hands the file out as incomplete and empty. A program that skips IDs that it has then loses the whole file. (`TestOpenBugs/LO25`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
 - [LO33](LO33.md): If an anchor is removed with `--overlap 0s`, a gateway's receipts from between drafting and publishing become invalid for good, unless they are fetched before their key expires. (`TestOpenBugs/LO33`)
