@@ -1,6 +1,6 @@
 # Open bugs
 
-These bugs are open, worst first. Do not run Lanternet among strangers while they are. Each has a test that is expected to fail, or names the longer run that has met it, and a file that says what has been tried.
+These bugs are open, worst first. Do not run Lanternet among strangers while they are. Each has a test that is expected to fail, but for [a few](KN16.md), and a file that says what has been tried.
 What the design cannot do is in [the limits](../../docs/limits.md).
 
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
@@ -11,9 +11,11 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [LO41](LO41.md): If mail that a rollback had lost returns, and one letter is on both sides of the gap, a gateway or Go reader can drop later mail with receipts that its application has never had. (`TestOpenBugs/LO41`)
 - [LO27](LO27.md): If a restore forks a key, and `checkpoint` chooses a branch, members on the other branch never come over. Mail with receipts that only they hold is never read. (`TestOpenBugs/LO27`)
 - [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
 - [HO20](HO20.md): A quorum of a superseded, unexpired key can lead onto a false branch an anchor that was down for that handover, or a former anchor that has kept its key. The fork is reported. (`TestAnAnchorThatMissedAHandoverTakesNoFalseLink`)
+- [WA45](WA45.md): If mail that a slow reader has fetched leaves the mailbox, that sender's next message can be read before it. (`TestOpenBugs/WA45`)
 - [LO25](LO25.md): If a reader has the start of a file when it turns to a salvage, it hands the file out as incomplete and empty. A program that skips IDs that it has then loses the whole file. (`TestOpenBugs/LO25`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
 - [LO33](LO33.md): If an anchor is removed with `--overlap 0s`, a gateway's receipts from between drafting and publishing become invalid for good, unless they are fetched before their key expires. (`TestOpenBugs/LO33`)
@@ -24,6 +26,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA42](WA42.md): Once a section that is short of room forgets old streams, a running reader counts their mail as missed, though it has read it. The false count can hide a real loss. (`TestOpenBugs/WA42`)
 - [WA27](WA27.md): TypeScript's `receive` can yield hundreds of messages after its signal has aborted, or after `close()`. The latter come again. Nothing is lost. (`TestOpenBugs/WA27`)
 - [WA43](WA43.md): If a list of devices was edited under 626e01b6, and a device has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
+- [WA44](WA44.md): After a rollback, a DELETE of the last letter of a stream leaves those before the gap with the gateway, which gives them to each new connection. (`TestOpenBugs/WA44`)
+- [WA46](WA46.md): Mail that is acknowledged while a rollback's lost mail is coming back can stay in the mailbox, and come again to a reader with no state. Nothing is lost. (no test yet)
 - [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
@@ -137,4 +141,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## In the tests
 
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Eight open bugs are shown only by long runs, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Nine open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
