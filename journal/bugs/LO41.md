@@ -1,13 +1,15 @@
-# LO41. After a rollback, a Go reader can acknowledge mail that its application has never had
+# LO41. After a rollback, a Go reader acknowledged mail that its application has never had
 
-State: open.
+State: fixed. It was never released.
 
 **Found by.** An independent test of the fixes of rollbacks, on real processes, in 2 of 2 runs.
 
 **How it showed.** Most of a section was restored, and a disk with the lost mail returned. Letter 7 was both on that disk and behind the gap. A worker acknowledged 1 to 7, and 8 to 12, which had receipts, were gone. ef109e11 brought this.
 
-**Cause.** This is from reading the code. `ackRepeats` acknowledges the repeat in its stream, which also covers each earlier stretch to that stretch's end.
+**Cause.** `ackRepeats` acknowledges the repeat in its stream, which also covers each earlier stretch to that stretch's end.
 
-**Fix.** None has been tried. One idea: let a repeat's acknowledgement cover only its own stream.
+**Fix.** A repeat's acknowledgement covers only its own stream. `AckInStream` covers a stretch before a gap only if that ends no later than the letter. Nobody else has yet tried to break this fix.
 
-**Test.** `TestOpenBugs/LO41` is expected to fail. `make open-bugs ONLY=LO41` runs [its script](../../internal/livetest/openbugs/scripts/lo41.py).
+**Test.** `TestOpenBugs/LO41` runs [its script](../../internal/livetest/openbugs/scripts/lo41.py), which now demands all twelve letters.
+
+**Cost.** None.

@@ -31,8 +31,10 @@ const (
 	patience = 20 * time.Minute
 )
 
-// A script is named after its bug. Its verdict must match the symptom.
+// A script is named after its bug. Its verdict must match the symptom. Without a symptom, the bug is fixed.
 type script struct{ bugID, symptom string }
+
+func fixed(id string) script { return script{bugID: id} }
 
 // The slowest come first.
 var scripts = []script{
@@ -40,7 +42,7 @@ var scripts = []script{
 	{bugID: "HG41", symptom: `two orders leave the section stopped`},
 	{bugID: "LO27", symptom: `Bob reads 1 of 2 messages`},
 	{bugID: "WA42", symptom: `has missed nothing is told that it has`},
-	{bugID: "LO41", symptom: `got 7 of 12 letters`},
+	fixed("LO41"),
 	{bugID: "HG33", symptom: `holds all the tickets`},
 	{bugID: "HG1", symptom: `one that was away says: .*expired`},
 	{bugID: "HG11", symptom: `an accepted message has not arrived`},
@@ -106,6 +108,12 @@ func TestOpenBugs(t *testing.T) {
 }
 
 func (s script) check(t *testing.T, program string) {
+	if s.symptom == "" && !*control {
+		if err := s.run(t, program); err != nil {
+			t.Error(err)
+		}
+		return
+	}
 	if *control {
 		if err := s.run(t, program, "--control"); err != nil {
 			t.Error(err)

@@ -86,7 +86,7 @@ func (in *inbox) ackRepeats(stream mail.Stream) {
 			from, to := name.Base.Number+at.acked.Number, name.Base.Number+at.yielded.Number
 			done := other.Base.Number + in.cursors[other].acked.Number
 			if from < to && other.Base.Number <= from && to <= done {
-				in.ack(name, at.yielded, true, nil)
+				in.ackStretches(name, at.yielded, func(stretch) bool { return false }, true)
 			}
 		}
 	}

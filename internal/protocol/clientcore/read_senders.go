@@ -119,6 +119,15 @@ func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, 
 	if inStream && position.Number > at.yielded.Number {
 		in.inherit(stream, position, skips)
 	}
+	in.ackStretches(stream, position, func(s stretch) bool {
+		precedes := s.stream.Original() == stream.Original() && s.stream.Base.Number <= stream.Base.Number
+		endsBefore := s.stream.Base.Number+s.end.Number <= stream.Base.Number+position.Number
+		return !inStream || precedes && endsBefore
+	}, inStream)
+}
+
+// ackStretches acknowledges a letter with those before it in its own stream, and the earlier stretches that are covered.
+func (in *inbox) ackStretches(stream mail.Stream, position mail.Position, covered func(stretch) bool, inStream bool) {
 	c := in.senders[stream.Sender]
 	if c == nil || position.Number <= in.cursors[stream].acked.Number {
 		return
@@ -132,8 +141,7 @@ func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, 
 	}
 	saved, left := c.saved, c.unacked[:0]
 	for i, s := range c.unacked[:last+1] {
-		precedes := s.stream.Original() == stream.Original() && s.stream.Base.Number <= stream.Base.Number
-		if !inStream || precedes {
+		if s.stream == stream || covered(s) {
 			end := s.end
 			if i == last {
 				end = position
