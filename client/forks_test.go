@@ -30,11 +30,11 @@ func (w *world) offerBases() {
 }
 
 // showBranch gives a client so many false links from the key of its section that a builder has.
-func showBranch(c *client.Client, former *chaintest.Builder, links int) {
+func (w *world) showBranch(c *client.Client, former *chaintest.Builder, links int) {
 	start, home := len(former.Links), c.Identity().Address()
 	former.Now = time.Now()
 	for range links {
-		former.Change(former.Head(home))
+		w.do(func() { former.Change(former.Head(home)) }) // All branches share the secrets, which the nodes read.
 	}
 	c.Verifier(func(v *chain.Verifier) {
 		for page := range slices.Chunk(former.Links[start:], chain.PageLinks) {
@@ -46,7 +46,7 @@ func showBranch(c *client.Client, former *chaintest.Builder, links int) {
 // mislead has a client take so many false links from its live key, and the census at their end.
 func (w *world) mislead(c *client.Client, links int) {
 	former := w.chain.Branch()
-	showBranch(c, former, links)
+	w.showBranch(c, former, links)
 	fake := former.Head(c.Identity().Address())
 	w.editAnswers(func(_ call.Request, event call.Event) call.Event {
 		if _, proved := event.(call.Proved); proved {
@@ -118,7 +118,7 @@ func TestAForkIsReportedHoweverStaleTheClientAndLongTheBranch(t *testing.T) {
 					c, former := w.connected(client.Config{Secret: alice()}), w.chain.Branch()
 					w.cutOff(func() {
 						time.Sleep(w.chain.Network.Params.Lifetime + time.Minute)
-						showBranch(c, former, links)
+						w.showBranch(c, former, links)
 						w.renewHome(behind)
 					})
 					w.delivered(w.send(c, "after"), 2*time.Minute)
