@@ -54,7 +54,7 @@ func (g *Gateway) sift(ctx context.Context, sender client.Identity) error {
 	letters, _ = g.mailbox.after(0)
 	for _, l := range letters {
 		if g.backlog.gone.has(l.Letter) {
-			g.metrics.held.Sub(float64(g.mailbox.drop(l.Letter)))
+			g.metrics.held.Sub(float64(g.mailbox.remove(func(held heldLetter) bool { return held == l })))
 		}
 	}
 	return err
