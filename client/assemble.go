@@ -95,6 +95,9 @@ func (a *assembler) open(ctx context.Context, l *Letter) (whole bool, err error)
 	if f := a.unfinished[stream]; f != nil && (!enveloped || !f.goesOnWith(&l.Message, &part)) {
 		a.drop(stream)
 	}
+	if part.Index > 0 && a.proof == BySender && a.unfinished[stream] == nil {
+		a.takeOver(&l.Message, &part)
+	}
 	if enveloped {
 		l.Envelope, l.Payload = part.Envelope, part.Bytes
 	}
@@ -130,6 +133,19 @@ func (a *assembler) crossGap(m *mail.Message, part *mail.Part) {
 			delete(a.unfinished, stream)
 			a.unfinished[m.Stream] = f
 			a.bind(f, m.Stream, m.After, part.Envelope.Parts()-part.Index)
+			return
+		}
+	}
+}
+
+// takeOver lets a salvage finish a file that the section has begun to serve, since it skips what has been yielded.
+// The section's file stays as it is, for when the section serves again.
+func (a *assembler) takeOver(m *mail.Message, part *mail.Part) {
+	for stream, f := range a.c.assembler(BySection).unfinished {
+		if stream.Original() == m.Stream.Original() && f.goesOnWith(m, part) {
+			a.unfinished[m.Stream] = &incoming{
+				envelope: f.envelope, stream: f.stream, after: f.after, content: f.content.branch(),
+			}
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/lanternet/lanternet/mail"
@@ -61,16 +62,25 @@ func (s *spool) giveBack(blocks *[]int64) {
 // spooled is one file's content. Its blocks are given back once nothing refers to it.
 type spooled struct {
 	spool  *spool
-	blocks *[]int64
+	blocks []int64
+	own    *[]int64 // those that it does not share
+	origin *spooled // keeps the others
 }
 
 func (s *spool) newContent() *spooled {
-	f := &spooled{s, new([]int64)}
-	runtime.AddCleanup(f, s.giveBack, f.blocks)
+	f := &spooled{spool: s, own: new([]int64)}
+	runtime.AddCleanup(f, s.giveBack, f.own)
 	return f
 }
 
-func (f *spooled) parts() int { return len(*f.blocks) }
+// branch returns content that starts with f's present parts. The two grow apart.
+func (f *spooled) branch() *spooled {
+	branch := f.spool.newContent()
+	branch.blocks, branch.origin = slices.Clone(f.blocks), f
+	return branch
+}
+
+func (f *spooled) parts() int { return len(f.blocks) }
 
 func (f *spooled) add(part []byte) error {
 	defer runtime.KeepAlive(f)
@@ -78,7 +88,7 @@ func (f *spooled) add(part []byte) error {
 	if err != nil {
 		return err
 	}
-	*f.blocks = append(*f.blocks, block)
+	f.blocks, *f.own = append(f.blocks, block), append(*f.own, block)
 	_, err = f.spool.file.WriteAt(part, block*mail.PartSize)
 	return err
 }
@@ -93,7 +103,7 @@ func (f *spooled) ReadAt(p []byte, offset int64) (read int, err error) {
 		}
 		var n int
 		piece := p[read:min(len(p), read+mail.PartSize-int(within))]
-		n, err = f.spool.file.ReadAt(piece, (*f.blocks)[index]*mail.PartSize+within)
+		n, err = f.spool.file.ReadAt(piece, f.blocks[index]*mail.PartSize+within)
 		read, offset = read+n, offset+int64(n)
 	}
 	return read, err

@@ -1,13 +1,15 @@
 # WA27. TypeScript's `receive` goes on yielding messages after an abort or `close()`
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of the clients, on real processes.
 
 **How it showed.** With 505 messages waiting, a reader aborted its signal, or closed its client, at the fifth. The other 500 were still yielded. After `close()` they cannot be acknowledged, so they are handled twice.
 
-**Cause.** This is from reading the code. `Inbox.unpack` and `Order.drained` yield a whole run without a look at the signal.
+**Cause.** `Inbox.unpack` and `Order.drained` yield a whole run without a look at the signal. The Go client looks before each letter.
 
-**Fix.** None has been tried. One idea: check the signal before each yield.
+**Fix.** `receive` looks at its signal, the client's end and the device's removal before each message. The next reading gets the rest.
 
-**Test.** `TestOpenBugs/WA27` is expected to fail. `make open-bugs ONLY=WA27` runs [its script](../../internal/livetest/openbugs/scripts/wa27.py).
+**Test.** "a reading yields nothing after an abort or a close", in `reader.test.ts`. The case on real processes passes.
+
+**Cost.** None.

@@ -44,6 +44,8 @@ interface Incoming {
   writing?: Promise<void>;
 }
 
+const newName = () => `part-${hex.encode(randomBytes(8))}`;
+
 const spelling = (envelope: Envelope) => hex.encode(encode(Envelope, envelope));
 
 /** Turns one reading's messages into letters. */
@@ -63,6 +65,7 @@ export class Assembler {
       if (mail.proof === "section") file.starts.forEach((start) => this.bindings.bind(start, 0));
       await this.drop(key);
     }
+    if (part?.index && mail.proof === "sender" && !this.unfinished.has(key)) await this.takeOver(key, mail, part);
     const reported = this.missed.get(mail.from);
     const [missed, lost] = [mail.missed + (reported?.missed ?? 0), mail.lost + (reported?.lost ?? 0)];
     this.missed.delete(mail.from);
@@ -90,6 +93,16 @@ export class Assembler {
     return undefined;
   }
 
+  /** Lets a salvage, which skips what has been handed out, finish a copy of a file that the section has begun. */
+  private async takeOver(key: string, mail: Mail, part: Part): Promise<void> {
+    const begun = [...this.unfinished.values()].find((file) => goesOn(file, mail, part));
+    if (!begun) return;
+    const name = newName();
+    this.unfinished.set(key, { ...begun, name, starts: [] });
+    await begun.writing;
+    await eachPart(begun, async (from, at) => this.bulk.put(`${name}-${at}`, await this.bulk.get(from), false));
+  }
+
   /** Frees what it holds of unfinished files. The next reading is served those again. */
   async close(): Promise<void> {
     for (const key of this.unfinished.keys()) await this.drop(key);
@@ -99,8 +112,7 @@ export class Assembler {
   private async add(key: string, mail: Mail, { envelope, index, data }: Part): Promise<Uint8Array | undefined> {
     if (index === 0) {
       const first = { stream: mail.place.stream, position: mail.after };
-      const name = `part-${hex.encode(randomBytes(8))}`;
-      this.unfinished.set(key, { name, envelope: spelling(envelope), starts: [first], last: first, parts: 0 });
+      this.unfinished.set(key, { name: newName(), envelope: spelling(envelope), starts: [first], last: first, parts: 0 });
       if (mail.proof === "section") this.bindings.bind(first, partsOf(envelope));
     }
     const file = this.unfinished.get(key);

@@ -98,6 +98,8 @@ export class Order {
   /** Each stream's flights, in order. */
   private readonly parked = new Map<Hex, Parked[]>();
   private bytes = 0;
+  /** The lowest place of each sender's flights. A quorum's sum leaves those out once they have left the mailbox. */
+  private readonly foremost = new Map<Hex, bigint>();
   /** A stream's messages have had their wait, up to both a number and a place. */
   private readonly cleared = new Map<Hex, { number: bigint; place: bigint }>();
   /** For each stream, a sum of its sender's others all of whose mail has been handed out. */
@@ -213,7 +215,8 @@ export class Order {
     if (position.number <= (this.recalled.get(id) ?? 0n) || this.reached(mail.place)) return;
     // One that follows mail which was passed over is passed over too, or that would not be served again.
     const [place, cleared] = [2n * rank + (position.number === 1n ? 1n : 0n), this.cleared.get(id)];
-    const waited = this.isSettled(id, others) || (cleared && position.number <= cleared.number && place <= cleared.place);
+    const waited = this.isSettled({ stream, place, others }) ||
+      (cleared && position.number <= cleared.number && place <= cleared.place);
     const ordered = rank > 0n || (isSequel(stream) && position.number === 1n);
     const starts = ordered && !waited && !this.passed?.has(id);
     if (!this.parked.has(id) && !starts) {
@@ -238,6 +241,7 @@ export class Order {
     if (last && (last.dropped || place <= last.place)) return last;
     flights.push({ stream, place, top: place, due: 0n, others, mail: [], bytes: 0, from: this.verified(id), to: position });
     this.parked.set(id, flights);
+    this.noteForemost(flights.at(-1)!);
     return flights.at(-1)!;
   }
 
@@ -299,11 +303,13 @@ export class Order {
       yield* this.release(parked);
     }
     this.settle(waited.filter(({ stream }) => !stopped.has(stream.sender)), left);
+    this.foremost.clear();
     for (const parked of left) {
-      const id = streamID(parked.stream);
+      const first = this.parked.get(streamID(parked.stream))![0] === parked;
       if (parked.dropped) Object.assign(parked, { to: parked.from, dropped: false });
       // Or a busy stream would never be done with drains.
-      else if (parked.mail.length > 0 && this.parked.get(id)![0] === parked && this.isSettled(id, parked.others)) yield* this.release(parked);
+      if (parked.mail.length > 0 && first && this.isSettled(parked)) yield* this.release(parked);
+      else this.noteForemost(parked);
     }
     return stopped.size > 0;
   }
@@ -371,8 +377,14 @@ export class Order {
     }
   }
 
-  private isSettled(id: Hex, others: bigint): boolean {
-    return others === 0n || others === this.settled.get(id);
+  private noteForemost({ stream: { sender }, place }: Parked): void {
+    this.foremost.set(sender, lesser(this.foremost.get(sender) ?? place, place));
+  }
+
+  /** Says whether all before a place has been handed out, given a sum of the streams beside one. */
+  private isSettled({ stream, place, others }: Pick<Parked, "stream" | "place" | "others">): boolean {
+    const follows = (this.foremost.get(stream.sender) ?? place) < place;
+    return !follows && (others === 0n || others === this.settled.get(streamID(stream)));
   }
 
   /** Returns a place and the ends of all that was handed out before it from its sender, and the gaps by then. */

@@ -5,14 +5,14 @@ import { test, type TestContext } from "node:test";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { Ref } from "../src/chain.js";
-import { Assembler } from "../src/assemble.js";
+import { Assembler, Bindings } from "../src/assemble.js";
 import { bulkOver } from "../src/bulk.js";
 import { partSize, plaintextOf } from "../src/envelope.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, type Mail, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
 import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, start, Stream } from "../src/mail.js";
-import type { Order } from "../src/order.js";
+import { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
 import { sequelOf } from "../src/sequel.js";
 import { memoryStore } from "../src/store.js";
@@ -59,7 +59,10 @@ interface Call {
 }
 
 /** Returns an inbox whose members' Reads go to `serve`. */
-function inboxAt(t: TestContext, serve: (call: Call) => void, store = memoryStore(), records = new Map()): Inbox {
+function inboxAt(
+  t: TestContext, serve: (call: Call) => void,
+  store = memoryStore(), records = new Map(), closer = new AbortController(),
+): Inbox {
   mockFetch(t, async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     if (url.endsWith("/Marks")) return nothingAcknowledged(body);
     const { pass, seen, device = "", salvage = false } = JSON.parse(new TextDecoder().decode(body.subarray(5)));
@@ -86,7 +89,6 @@ function inboxAt(t: TestContext, serve: (call: Call) => void, store = memoryStor
     });
     return response;
   });
-  const closer = new AbortController();
   t.after(() => closer.abort());
   const listed = () => roster.map((key, seat) => ({ key, api: `http://member${seat}` }));
   const section: Section = Object.assign(Object.create(Section.prototype), {
@@ -355,5 +357,61 @@ test("a reader goes on in the recorded chain", async (t) => {
       assert.deepEqual(await read(...recorded), rivals);
       assert.deepEqual(await read(...recorded), []);
     }
+  }
+});
+
+test("new mail stays behind parked mail that has left the mailbox", () => {
+  for (const drainsBetween of [0, 1]) {
+    const order = new Order([]);
+    const take = (rank: number, others: bigint) => {
+      const place = { stream: streamOf(alice, `0${rank}`), position: { number: 1n, hash: zeros } };
+      return [...order.take({ data: Uint8Array.of(rank), place } as Mail, BigInt(rank), others)];
+    };
+    order.age();
+    const read = [...take(1, 7n), ...take(2, 8n)];
+    if (drainsBetween) read.push(...order.drained());
+    read.push(...take(3, 0n), ...order.drained());
+    order.age();
+    read.push(...order.drained(), ...take(4, 0n));
+    assert.deepEqual(read.map(({ data }) => data[0]), [1, 2, 3, 4]);
+  }
+});
+
+test("a salvage finishes a file that the section has begun", async () => {
+  const envelope = {
+    size: 4 * partSize, type: "", name: "", sent: undefined, answers: undefined, deadline: undefined, confirm: false,
+  };
+  const parts = [0, 1, 2, 3].map((index) => ({ envelope, index, data: new Uint8Array(partSize).fill(index) }));
+  const [chain, content] = [chainOf(1, 0n, [], parts.map(plaintextOf)), concatBytes(...parts.map(({ data }) => data))];
+  for (let had = 0; had < chain.length; had++) {
+    const assembler = new Assembler(zeros, bulkOver(memoryStore(), new Map()), new Bindings());
+    const feed = async (proof: Mail["proof"], messages: Message[]) => {
+      let letter: Mail | undefined;
+      for (const message of messages) {
+        const place = { stream: message.stream, position: positionOf(zeros, message) };
+        letter = await assembler.open({ proof, data: message.payload, after: message.after, place } as Mail);
+      }
+      return letter && hash(letter.data);
+    };
+    await feed("section", chain.slice(0, had));
+    assert.equal(await feed("sender", chain.slice(had)), hash(content));
+    assert.equal(await feed("section", chain.slice(had)), hash(content));
+  }
+});
+
+test("a reading yields nothing after an abort or a close", async (t) => {
+  for (const [untilEmpty, closes, parked] of [0, 1, 2, 3, 4, 5, 6, 7].map((bits) => [bits & 1, bits & 2, bits & 4])) {
+    const runs = runsOf(chainOf(1, parked ? rankAt(Date.now()) : 0n, [], "12345"));
+    const [aborter, closer, reason] = [new AbortController(), new AbortController(), new Error("enough")];
+    const inbox = inboxAt(t, (call) => (call.say({ runs }), call.caughtUp()), undefined, undefined, closer);
+    let count = 0;
+    const reading = async () => {
+      for await (const _ of inbox.receive({ untilEmpty: Boolean(untilEmpty), signal: aborter.signal })) {
+        if (++count === 2) (closes ? closer : aborter).abort(reason);
+      }
+    };
+    assert.equal(await reading().catch((error: unknown) => error), untilEmpty ? reason : undefined);
+    assert.equal(count, 2);
+    closer.abort();
   }
 });

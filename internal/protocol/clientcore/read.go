@@ -33,6 +33,7 @@ type reader struct {
 
 	parked      map[mail.Stream][]*parked // each stream's flights, in order
 	parkedBytes int
+	foremost    foremost
 	cleared     map[mail.Stream]clearance
 	settled     map[mail.Stream]uint64 // for each stream, a sum of its sender's others all of whose mail has been yielded
 	surveyed    map[mail.Stream]survey
@@ -92,6 +93,7 @@ func (in *inbox) read(request Read) {
 	r.parked, r.cleared, r.recalled = map[mail.Stream][]*parked{}, map[mail.Stream]clearance{}, map[mail.Stream]uint64{}
 	r.settled, r.surveyed, r.untouched = map[mail.Stream]uint64{}, map[mail.Stream]survey{}, math.MaxUint64
 	r.haste = haste{fed: map[quorum.PublicKey]bool{}, passed: map[mail.Stream]mail.Position{}}
+	r.foremost = foremost{}
 	r.task.reader, in.reader = r, r
 	for stream, at := range in.cursors { // or it would be served again all that an earlier reading has yielded
 		if at.yielded != at.acked {

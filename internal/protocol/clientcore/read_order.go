@@ -39,6 +39,21 @@ type parked struct {
 // clearance says that a stream's letters have had their wait, up to both a number and a place.
 type clearance struct{ number, place uint64 }
 
+// foremost is the lowest place among each sender's parked flights. A quorum's sum of the other streams leaves out mail
+// that has left the mailbox, so a letter that the sum lets through must still wait for such a flight.
+type foremost map[quorum.PublicKey]uint64
+
+func (f foremost) note(p *parked) {
+	if !f.precedes(p.stream.Sender, p.place) {
+		f[p.stream.Sender] = p.place
+	}
+}
+
+func (f foremost) precedes(sender quorum.PublicKey, place uint64) bool {
+	lowest, waits := f[sender]
+	return waits && lowest < place
+}
+
 func placeOf(letter *Signed) uint64 {
 	if letter.Position.Number == 1 {
 		return 2*letter.Message.Rank + 1
@@ -66,16 +81,16 @@ func (r *reader) early(letter *Signed, others uint64) bool {
 	}
 	_, passed := r.haste.passed[stream]
 	unordered := letter.Message.Rank == 0 && (!stream.IsSequel() || number > 1)
-	if passed || unordered || r.isSettled(stream, others) {
+	if passed || unordered || r.isSettled(stream, placeOf(letter), others) {
 		return false
 	}
 	cleared := r.cleared[stream]
 	return number > r.cursors[stream].yielded.Number && (number > cleared.number || placeOf(letter) > cleared.place)
 }
 
-// isSettled reports whether all has been yielded that a sum of the streams beside one stands for.
-func (r *reader) isSettled(stream mail.Stream, others uint64) bool {
-	return others == 0 || others == r.settled[stream]
+// isSettled reports whether all before a place has been yielded, given a sum of the streams beside one.
+func (r *reader) isSettled(stream mail.Stream, place, others uint64) bool {
+	return (others == 0 || others == r.settled[stream]) && !r.foremost.precedes(stream.Sender, place)
 }
 
 // park takes a letter that is early, and reports whether it was new.
@@ -105,6 +120,7 @@ func (r *reader) flightOf(letter *Signed, others uint64) *parked {
 	}
 	p := &parked{stream: stream, place: place, others: others, first: letter.Position.Number, from: r.verifiedTo(stream)}
 	r.parked[stream] = append(r.parked[stream], p)
+	r.foremost.note(p)
 	return p
 }
 
@@ -175,13 +191,16 @@ func (r *reader) unpark(then func(unfinished bool)) {
 		}
 	}
 	r.settle(slices.DeleteFunc(waited, func(p *parked) bool { return stopped[p.stream.Sender] }), left)
+	clear(r.foremost)
 	for _, p := range left {
 		switch {
 		case p.dropped:
 			p.to, p.dropped = p.from, false
-		case len(p.letters) > 0 && r.parked[p.stream][0] == p && r.isSettled(p.stream, p.others):
+		case len(p.letters) > 0 && r.parked[p.stream][0] == p && r.isSettled(p.stream, p.place, p.others):
 			r.release(p) // or a busy stream would never be done with drains
+			continue
 		}
+		r.foremost.note(p)
 	}
 	r.news = append(r.news, &news{kind: newsUnparked, then: func() { then(len(stopped) > 0) }})
 	r.m.soon(waiter{scope: &r.task.scope, then: func(error) { r.work() }})

@@ -11,7 +11,8 @@ import (
 )
 
 // A follower asks a second member now and then, to notice a first that withholds
-// mail. It asks less and less often while it finds nothing.
+// mail. It asks less and less often while it finds nothing. One that would salvage drains if an audit fails, since a
+// member that has outlived its section's quorum keeps its call open, and can serve nothing.
 const (
 	soonestAudit = 2 * time.Second
 	latestAudit  = 16 * time.Second
@@ -77,6 +78,8 @@ func (f *follower) hear(n *news) {
 	case n.kind == newsCaughtUp && len(f.parked) > 0:
 		f.stuck()
 	case n.from != f.auditor:
+	case n.kind == newsFailure && f.salvager != nil:
+		f.stuck()
 	case n.kind != newsRun:
 		f.endAudit()
 	case n.fresh > 0 && f.owed == nil:
@@ -115,6 +118,10 @@ func (f *follower) ring() {
 	if !primary.heard || (f.owed != nil && primary.served[f.owed.stream] < f.owed.last) {
 		f.drop(primary, errSilent)
 		f.restart()
+		return
+	}
+	if f.salvager != nil && f.auditor != nil && !f.auditor.heard {
+		f.stuck()
 		return
 	}
 	f.endAudit()
