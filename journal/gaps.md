@@ -31,6 +31,9 @@ A holder may have had more than the gap, and a reader may have read more, so two
 If both sections have lost the mail, its sender goes on in a new stream, and only ranks show that the old mail is late. Two clients that send at once also give falling ranks, with no fault.
 So such mail is marked only if it is from before a refounding, or its clock's rank is over 30 s behind.
 
+That needs no rollback, and a test of order with none saw nine such marks. Its record has ranks and no marks. The letter that was traced there had been saved by a client that ended before sending it, and left 13 s later with that directory's next client.
+Other clients' later mail had been read meanwhile, and clocks 28 s apart made up the rest. So the letter had been overtaken, and the mark was true. Clocks over 30 s apart could also mark one of two letters that were sent at once.
+
 ## What is left
 
 - An outbox in doubt signs nothing about its receipts, so its stream still waits at a gap ([RB9](bugs/RB9.md)). Its mail is kept.

@@ -25,7 +25,6 @@ The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN
 
 ## Leads
 
-- In 16,800 messages under kills, pauses and cuts, with no rollback, nine letters were marked as late.
 - A holder that returns stays evicted once the section has forgotten its stream (3 of 3 runs, no control).
 - With several anchors, `revise` counts the report of one that has yet to recover its log (by reading).
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost.

@@ -14,8 +14,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [LO27](LO27.md): If a restore forks a key, and `checkpoint` chooses a branch, members on the other branch never come over. Mail with receipts that only they hold is never read. (`TestOpenBugs/LO27`)
 - [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
 - [HO20](HO20.md): A quorum of a superseded, unexpired key can lead onto a false branch an anchor that was down for that handover, or a former anchor that has kept its key. The fork is reported. (`TestAnAnchorThatMissedAHandoverTakesNoFalseLink`)
-- [WA45](WA45.md): If mail that a slow reader has fetched leaves the mailbox, that sender's next message can be read before it. (`TestOpenBugs/WA45`)
-- [LO25](LO25.md): If a reader has the start of a file when it turns to a salvage, it hands the file out as incomplete and empty. A program that skips IDs that it has then loses the whole file. (`TestOpenBugs/LO25`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
 - [LO33](LO33.md): If an anchor is removed with `--overlap 0s`, a gateway's receipts from between drafting and publishing become invalid for good, unless they are fetched before their key expires. (`TestOpenBugs/LO33`)
 - [LO40](LO40.md): If anchors are replaced by a draft from before the network's first stamp, `network stamps` exits with 0 too soon. Receipts that only a retired anchor has stamped then become invalid. (`TestOpenBugs/LO40`)
@@ -23,9 +21,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA42](WA42.md): Once a section that is short of room forgets old streams, a running reader counts their mail as missed, though it has read it. The false count can hide a real loss. (`TestOpenBugs/WA42`)
-- [WA27](WA27.md): TypeScript's `receive` can yield hundreds of messages after its signal has aborted, or after `close()`. The latter come again. Nothing is lost. (`TestOpenBugs/WA27`)
 - [WA43](WA43.md): If a list of devices was edited under 626e01b6, and a device has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
-- [WA44](WA44.md): After a rollback, a DELETE of the last letter of a stream leaves those before the gap with the gateway, which gives them to each new connection. (`TestOpenBugs/WA44`)
 - [WA46](WA46.md): Mail that is acknowledged while a rollback's lost mail is coming back can stay in the mailbox, and come again to a reader with no state. Nothing is lost. (no test yet)
 - [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
@@ -80,7 +76,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HG19](HG19.md): An open TypeScript client that has neither sent nor read for six hours needs the anchors for its next message. The message waits. (`TestOpenBugs/HG19`)
 - [HG20](HG20.md): In a browser, mail for a hundred recipients in a section that is down makes other mail late, and drains fail. Over plain HTTP a few are enough. (`TestOpenBugs/HG20`)
 - [HG26](HG26.md): The default mailbox holds only three files of 64 MiB. Four that come at once can all stall, until one is discarded. (`TestOpenBugs/HG26`)
-- [HG37](HG37.md): If a section loses its quorum, and the member that a running reader follows survives, `--salvage` gives that reader nothing until it is restarted. (`TestOpenBugs/HG37`)
 
 ## A node stays down or out
 
