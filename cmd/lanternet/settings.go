@@ -91,13 +91,23 @@ func (s *settings) register(cmd *cobra.Command) {
 func (s *settings) load() (node.Config, error) {
 	dir := node.Dir(s.dir)
 	for _, path := range []string{dir.EndpointFile(), dir.SettingsFile()} {
-		if err := s.readFile(path); err != nil {
+		saved, err := textfile.Read(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return node.Config{}, err // A disk's error may pass, so it is no bad usage.
+		}
+		if err := s.apply(saved); err != nil {
 			return node.Config{}, fail(exitUsage, fmt.Errorf("%s: %w", path, err), "the settings are the flags that `lanternet node --help` lists")
 		}
 	}
 	config, err := s.parse()
 	if err != nil {
 		return config, fail(exitUsage, err, "see `lanternet node --help`")
+	}
+	if s.tlsCert != "" {
+		// A renewal may be half done, so this too is no bad usage.
+		if config.TLS, err = node.ServeCertificate(s.tlsCert, s.tlsKey); err != nil {
+			return config, fmt.Errorf("tls-cert and tls-key: %w", err)
+		}
 	}
 	if s.network == "" {
 		s.network = dir.NetworkFile()
@@ -117,13 +127,8 @@ func (s *settings) endpointFile() ([]byte, error) {
 	return toml.Marshal(map[string]string{"endpoint": s.endpoint, "api-url": s.apiURL})
 }
 
-func (s *settings) readFile(path string) error {
-	saved, err := textfile.Read(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
+// apply sets the flags that a settings file names, and that the command line has not set.
+func (s *settings) apply(saved []byte) error {
 	var file map[string]any
 	if err := toml.Unmarshal(saved, &file); err != nil {
 		return err
@@ -186,11 +191,8 @@ func (s *settings) parse() (config node.Config, err error) {
 	if host, _, _ := net.SplitHostPort(s.admin); s.admin != "off" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return config, fmt.Errorf("admin: %q is not a loopback address and port, and anyone who reaches it can use it", s.admin)
 	}
-	if s.tlsCert != "" || s.tlsKey != "" {
-		config.TLS, err = node.ServeCertificate(s.tlsCert, s.tlsKey)
-		if err != nil {
-			return config, fmt.Errorf("tls-cert and tls-key: %w", err)
-		}
+	if (s.tlsCert == "") != (s.tlsKey == "") {
+		return config, errors.New("tls-cert and tls-key: give both or neither")
 	}
 	return config, nil
 }

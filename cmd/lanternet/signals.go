@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 )
 
@@ -12,4 +13,11 @@ func stopSignals() []os.Signal {
 		return []os.Signal{os.Interrupt}
 	}
 	return []os.Signal{os.Interrupt, syscall.SIGHUP}
+}
+
+// abortOnCrash makes a panic or a fatal error end the process with SIGABRT. Go's own status is exitUsage, which tells
+// a supervisor not to restart a node, and a script that nothing was sent. No core is dumped, since it would hold keys.
+func abortOnCrash() {
+	_ = syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}) // any process may lower a limit
+	debug.SetTraceback("crash")
 }

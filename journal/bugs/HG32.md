@@ -1,13 +1,17 @@
-# HG32. SIGTERM can take a section's quorum away
+# HG32. SIGTERM could take a section's quorum away
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of the core, on real processes, in 2 of 2 runs.
 
 **How it showed.** Two of five members got SIGTERM, ten seconds apart, and both stopped at once. So did nine of 25, half a second apart. The rest could evict nobody, and gave no receipts.
 
-**Cause.** This is from reading the code. `Turns.weigh` lets a node go if few members are silent. It counts neither that node nor those that have just said that they are going.
+**Cause.** `Turns.weigh` lets a node go if few members are silent. It counts neither that node nor those that have just said that they are going.
 
-**Fix.** None has been tried. One idea: go at once only if a quorum stays behind.
+**Fix.** A node waits if it is needed for a quorum, and at least three members are staying. Fewer make no section, however many are evicted, so a section that is shut down as a whole still stops at once.
 
-**Test.** `TestOpenBugs/HG32` is expected to fail. `make open-bugs ONLY=HG32` runs [its script](../../internal/livetest/openbugs/scripts/hg32.py).
+**Test.** `TestPlannedStopsLeaveAQuorum` stops up to half of 5 to 25 members, at three paces. `TestOpenBugs/HG32` has real processes.
+
+**Cost.** The member that would be one too many waits for an eviction or a return, and at most five minutes.
+
+**Tries that failed.** Counting only those who had said that they stay. A node then went before the third answer had come.

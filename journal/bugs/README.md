@@ -44,7 +44,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A section stops, or refuses new mail
 
-- [HG32](HG32.md): SIGTERM does not wait for its turn if several members get it within seconds, or the section is small. The section then stops until one of them returns. (`TestOpenBugs/HG32`)
 - [HG6](HG6.md): Behind TCP relays, such as tunnels and sidecars, nodes keep connections that have gone silent, so a section can stay without a quorum though new connections work. (`TestOpenBugs/HG6`)
 - [HG5](HG5.md): If a real disk fills before the `disk` setting does, it can stay full after the mail is read, and the section takes no mail until those members restart. (`TestOpenBugs/HG5`)
 - [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
@@ -79,13 +78,10 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A node stays down or out
 
-- [HG15](HG15.md): A node that crashes, as for lack of memory, exits with 2. `deploy/lanternet.service` takes that for bad usage, and leaves it down. (`TestOpenBugs/HG15`)
-- [HG17](HG17.md): A node or gateway that logs into a pipe dies when that pipe's reader goes, and `deploy/lanternet.service` does not restart it. (`TestOpenBugs/HG17`)
-- [HG16](HG16.md): A passing disk error while a node starts can make it exit with 2, which `deploy/lanternet.service` never restarts. (`TestOpenBugs/HG16`)
 - [HG33](HG33.md): While one anchor is down and another waits after a restart, applicants use up their address's slots, and then cannot join for a week. (`TestOpenBugs/HG33`)
 - [HG40](HG40.md): A node that is restored from `node.key` alone, at a new address, usually loses its seat and its ticket, and is out for four hours. (`TestOpenBugs/HG40`)
 - [HG18](HG18.md): If every node has a new address, `--seed` reunites them only by chance, after minutes. (`TestOpenBugs/HG18`)
-- [KN14](KN14.md): A node whose disk stalls answers nothing, not even `status`. `leave` and rejoining can wait for ever, and a gateway can take twice its memory limit. (`TestOpenBugs/KN14`)
+- [KN14](KN14.md): A handover never ends while the syncs of over a third take a minute. `leave` and rejoining can wait for ever, and a gateway can take twice its memory limit. (`TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute`)
 
 ## Collapse under overload
 

@@ -21,12 +21,6 @@ func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, e
 	}
 }
 
-// SyncData flushes a file all the way to the medium.
-func SyncData(fd uintptr) error {
-	_, err := unix.FcntlInt(fd, unix.F_FULLFSYNC, 0)
-	return err
-}
-
 func renameUnlessTaken(from, to string) error { return unix.RenamexNp(from, to, unix.RENAME_EXCL) }
 
 // Direct makes a file's reads and writes bypass the kernel's cache.

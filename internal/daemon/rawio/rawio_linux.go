@@ -31,12 +31,6 @@ func transfer(trap, fd uintptr, p []byte) (int, error) {
 	}
 }
 
-// SyncData is syscall.Fdatasync, repeated if a signal interrupts it, as one can on a network file system.
-func SyncData(fd uintptr) error {
-	_, err := transfer(syscall.SYS_FDATASYNC, fd, nil)
-	return err
-}
-
 func renameUnlessTaken(from, to string) error {
 	return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"strings"
-	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,14 +12,8 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
-const (
-	// The log may hold up the whole process while its syncs take less than
-	// quickSync each, and less than one part in quietShare of the time.
-	quickSync  = 20 * time.Millisecond
-	quietShare = 8
-	// growthBytes of zeros are written ahead of a log that has reached the end of its file.
-	growthBytes = 1 << 20
-)
+// growthBytes of zeros are written ahead of a log that has reached the end of its file.
+const growthBytes = 1 << 20
 
 // Disk returns the real file system.
 func Disk() vfs.FS { return disk{vfs.Default} }
@@ -87,7 +80,7 @@ func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options
 	}
 	// Skipping the kernel's cache saves a third of a sync's work. Not every file system can.
 	_ = rawio.Direct(file.Fd())
-	return &logFile{File: file, fd: file.Fd(), size: info.Size()}, nil
+	return &logFile{File: file, size: info.Size()}, nil
 }
 
 // aligned returns memory that the disk can be written from directly.
@@ -96,38 +89,21 @@ func aligned(size int) []byte {
 	return buf[-uintptr(unsafe.Pointer(&buf[0]))%blockBytes:][:size]
 }
 
-// logFile waits for a quick and seldom used disk on the spot, which costs much
-// less than letting another thread run meanwhile. A busy or slow disk is waited
-// for in the ordinary way, so that the node goes on relaying.
-//
-// It takes only whole blocks, from aligned memory.
+// logFile takes only whole blocks, from aligned memory.
+// It makes no raw system call, which would hold up the whole process for as long as the disk stalls.
 type logFile struct {
 	vfs.File
-	fd       uintptr
 	at, size int64
-	dirty    bool
-	pace
 }
 
-func (f *logFile) Write(p []byte) (n int, err error) {
-	if !f.dirty {
-		f.dirty = true
-		f.begin(time.Now())
-	}
+func (f *logFile) Write(p []byte) (int, error) {
 	if f.at += int64(len(p)); f.at > f.size {
 		// A write that lengthens the file costs its sync two more, so few should.
 		if err := f.grow(); err != nil {
 			return 0, err
 		}
 	}
-	if !f.quiet {
-		return f.File.Write(p)
-	}
-	if n, err = rawio.Write(f.fd, p); err != nil && !noRoom(err) || n == len(p) {
-		return n, err
-	}
-	rest, err := f.File.Write(p[n:])
-	return n + rest, err
+	return f.File.Write(p)
 }
 
 func (f *logFile) grow() error {
@@ -140,27 +116,3 @@ func (f *logFile) grow() error {
 	_, err = f.WriteAt(zeros, f.at)
 	return errors.Join(err, unix.Munmap(zeros))
 }
-
-func (f *logFile) SyncData() error {
-	f.dirty = false
-	defer func() { f.end(time.Now()) }()
-	if f.quiet {
-		return rawio.SyncData(f.fd)
-	}
-	return f.File.SyncData()
-}
-
-// pace judges, from the writes so far, whether the next may be waited for on the spot.
-type pace struct {
-	quiet        bool
-	began, ended time.Time
-	credit       time.Duration
-}
-
-func (p *pace) begin(now time.Time) {
-	took := p.ended.Sub(p.began)
-	p.credit = min(max(p.credit-took+now.Sub(p.began)/quietShare, -quickSync), quickSync)
-	p.quiet, p.began = !p.ended.IsZero() && took < quickSync && p.credit > 0, now
-}
-
-func (p *pace) end(now time.Time) { p.ended = now }

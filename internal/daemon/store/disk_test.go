@@ -10,28 +10,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
-func TestOnlyAQuickAndQuietDiskHoldsUpTheProcess(t *testing.T) {
-	for _, test := range []struct {
-		sync, gap time.Duration
-		want      bool
-	}{
-		{2 * time.Millisecond, 80 * time.Millisecond, true},
-		{2 * time.Millisecond, 2 * time.Millisecond, false},
-		{400 * time.Millisecond, time.Minute, false},
-	} {
-		var p pace
-		now := time.Unix(1, 0)
-		for range 100 {
-			p.begin(now)
-			p.end(now.Add(test.sync))
-			now = now.Add(test.sync + test.gap)
-		}
-		if p.quiet != test.want {
-			t.Errorf("%+v", test)
-		}
-	}
-}
-
 // BenchmarkTurns writes messages of 700 bytes to some streams, 50 to a turn, and syncs every turn.
 // Each is read and deleted some messages later, or else kept.
 func BenchmarkTurns(b *testing.B) {

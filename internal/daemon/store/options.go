@@ -31,7 +31,7 @@ const (
 func options(fs vfs.FS, fail func(error)) *pebble.Options {
 	compactions := new(scheduler)
 	o := &pebble.Options{
-		FS: fs, DisableWAL: true,
+		FS: &fatalDirs{fs, logger{fail}}, DisableWAL: true,
 		// This format also checksums tables' footers.
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		CacheSize:             cacheBytes,
@@ -72,4 +72,32 @@ func (logger) Errorf(string, ...any) {}
 func (l logger) Fatalf(format string, args ...any) {
 	l.fail(fmt.Errorf(format, args...))
 	select {}
+}
+
+// fatalDirs makes a failed sync of a directory the store's failure. Pebble would panic.
+type fatalDirs struct {
+	vfs.FS
+	logger logger
+}
+
+func (f *fatalDirs) Unwrap() vfs.FS { return f.FS }
+
+func (f *fatalDirs) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return fatalDir{dir, f.logger}, nil
+}
+
+type fatalDir struct {
+	vfs.File
+	logger logger
+}
+
+func (d fatalDir) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.logger.Fatalf("%w", err)
+	}
+	return nil
 }

@@ -60,7 +60,7 @@ var scripts = []script{
 	{bugID: "HG4", symptom: `an empty mailbox gets 202`},
 	{bugID: "HG20", symptom: `late|IncompleteError`},
 	{bugID: "WA20", symptom: `a dry run exits with 0`},
-	{bugID: "HG32", symptom: `has left 3 of 5 members`},
+	fixed("HG32"),
 	{bugID: "HG13", symptom: `--allow exits with [1-9]`},
 	{bugID: "HG23", symptom: `send --confirm exits with 3`},
 	{bugID: "HG26", symptom: `[0-3] of 4 files have receipts`},
@@ -70,13 +70,13 @@ var scripts = []script{
 	{bugID: "WA25", symptom: `other members have no room`},
 	{bugID: "WA30", symptom: `send exits with 3`},
 	{bugID: "HG38", symptom: `next post has 202`},
-	{bugID: "KN14", symptom: `does not answer status`},
+	fixed("HG50"),
 	{bugID: "WA40", symptom: `on the same machine exits with 1`},
 	{bugID: "WA41", symptom: `the drain exits with 1`},
 	{bugID: "KN13", symptom: `half a line is delivered`},
-	{bugID: "HG17", symptom: `ended with -13`},
-	{bugID: "HG16", symptom: `leaves the node down`},
-	{bugID: "HG15", symptom: `exits with 2`},
+	fixed("HG17"),
+	fixed("HG16"),
+	fixed("HG15"),
 }
 
 func TestOpenBugs(t *testing.T) {

@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,5 +77,38 @@ func TestMembersRestartOneAtATimeBesideTheDeadThatStayListed(t *testing.T) {
 		if status := w.status(n); !status.Stage.Ready() || len(status.Key.Roster) != 20 {
 			t.Errorf("a node is %s, in a section of %d", status.Stage, len(status.Key.Roster))
 		}
+	}
+}
+
+// However many members are asked to stop for good, and at whatever pace, those that stay keep a quorum.
+func TestPlannedStopsLeaveAQuorum(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ seats, stops int }{{5, 2}, {6, 3}, {8, 3}, {9, 4}, {12, 4}, {25, 9}, {25, 13}} {
+		for _, gap := range []time.Duration{0, 500 * time.Millisecond, 10 * time.Second} {
+			t.Run(fmt.Sprint(c, gap), func(t *testing.T) {
+				t.Parallel()
+				w := restoringNetwork(t, 0, c.seats)
+				w.stopInTurn(w.nodes[c.seats-c.stops:], gap)
+				w.run(30 * time.Second)
+				w.must("a letter after the stops", w.sendOnce(0))
+			})
+		}
+	}
+}
+
+// stopInTurn asks some nodes to stop, so far apart, and returns once all have stopped.
+func (w *network) stopInTurn(nodes []*node, gap time.Duration) {
+	began := w.now
+	for slices.ContainsFunc(nodes, func(n *node) bool { return n.machine != nil }) {
+		for i, n := range nodes {
+			waited := w.now.Sub(began) - time.Duration(i)*gap
+			if n.machine == nil || waited < 0 {
+				continue
+			}
+			if w.turn(n, core.Stop{}).MayStop || waited >= restart.LongestWait {
+				n.machine = nil
+			}
+		}
+		w.run(100 * time.Millisecond)
 	}
 }

@@ -18,6 +18,10 @@ func TestWhenAMemberMayStop(t *testing.T) {
 	// Each letter is a seat: u is up, q is queued, r is recovering, and - is silent. The member itself is *.
 	for seats, want := range map[string]time.Duration{
 		"--qqqq*qqqqqq": 0,
+		"qqquuu*uuuuuu": 0,
+		"qqqquu*uuuuuu": never, // It would take the quorum away.
+		"--rruu*uuuuuu": never,
+		"qqqqqq*qqqquu": 0, // Two make no section.
 		"---uuu*qqqqqq": eviction,
 		"---quu*uuuuuu": never,
 		"---uuu*uuuuur": never,

@@ -2,7 +2,8 @@
 //
 // A restarted member catches up before it signs. While only a few members are silent, all others can do so at once.
 // With more, the silent and the restarted together must stay within a third of the roster. Otherwise the restarted wait
-// for the silent, and nobody is left to evict them. So only then does a member wait for its turn.
+// for the silent, and nobody is left to evict them. So a member then waits for its turn.
+// It also waits if it would take the quorum from members that are staying, who could then evict nobody.
 //
 // Turns cost only time. A liar can make a member wait, and the driver limits that.
 package restart
@@ -27,6 +28,9 @@ const (
 	// Without that exception, members that are all shut down together would wait for each other.
 	answerWithin  = 2 * askEvery
 	restartWithin = 5 * time.Second
+
+	// leastQuorum is that of the smallest section. If fewer members stay, no eviction can keep the section running.
+	leastQuorum = 2*chain.LeastMembers/3 + 1
 )
 
 // Turns is one node's part.
@@ -110,10 +114,14 @@ func (t *Turns) Stopping(from quorum.PublicKey, m *peer.Stopping, sure bool) {
 // weigh takes the node's turn if that has come.
 func (t *Turns) weigh() {
 	roster := t.atlas.Own().Roster
-	silent, ahead := t.count(roster)
+	silent, ahead, staying := t.count(roster)
 	third := len(roster) - roster.Quorum()
+	if staying > 0 && t.env.Now.Sub(t.queued) < answerWithin {
+		staying += silent // This is no stop of the whole section, and the others' answers may be on their way.
+	}
+	needed := silent+ahead >= third && staying >= leastQuorum
 	switch {
-	case silent <= roster.Spare():
+	case silent <= roster.Spare() && !needed:
 		t.goNow()
 	case t.env.Now.Sub(t.queued) < answerWithin: // Answers may be on their way.
 	case silent > third: // The section has stopped already, or this node is cut off.
@@ -125,8 +133,8 @@ func (t *Turns) weigh() {
 	}
 }
 
-// count returns how many other members are silent, and how many are restarting or have an earlier turn.
-func (t *Turns) count(roster quorum.Roster) (silent, ahead int) {
+// count returns how many other members are silent, how many are restarting or have an earlier turn, and how many stay.
+func (t *Turns) count(roster quorum.Roster) (silent, ahead, staying int) {
 	own := roster.Seat(t.env.Self.Key)
 	for seat, member := range roster {
 		last := t.words[member]
@@ -138,7 +146,9 @@ func (t *Turns) count(roster quorum.Roster) (silent, ahead int) {
 			silent++
 		case last.state == peer.Recovering, last.state == peer.Queued && seat < own:
 			ahead++
+		case last.state == peer.Staying:
+			staying++
 		}
 	}
-	return silent, ahead
+	return silent, ahead, staying
 }
