@@ -23,7 +23,11 @@ func (c *Client) ReceiptFrom(ctx context.Context, stream mail.Stream, number uin
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ask := func(ctx context.Context, _ chain.Ref, member chain.Contact) (Delivery, error) {
-		return c.receiptAt(ctx, member, call.Receipt{Stream: stream, Number: number, Pass: c.pass(member)})
+		d, _, err := c.receiptAt(ctx, member, call.Receipt{Stream: stream, Number: number})
+		if err != nil {
+			return Delivery{}, err
+		}
+		return Delivery{Receipt: *d.Receipt, Key: d.Key, At: time.Now()}, nil
 	}
 	err = atCensus(ctx, key.Ref, census, ask, func(_ quorum.PublicKey, d Delivery) bool {
 		found = d
@@ -33,29 +37,33 @@ func (c *Client) ReceiptFrom(ctx context.Context, stream mail.Stream, number uin
 }
 
 // receiptAt has a member prove its receipt as a file would, since the key may have retired.
-func (c *Client) receiptAt(ctx context.Context, member chain.Contact, request call.Receipt) (Delivery, error) {
+// It also returns the hashes that the member has recounted, unchecked.
+func (c *Client) receiptAt(
+	ctx context.Context, member chain.Contact, request call.Receipt,
+) (*Dossier, []quorum.Hash, error) {
+	request.Pass = c.pass(member)
 	node := c.driver.reach(c.driver.home, member)
 	answer, err := node.Receipt(ctx, request)
 	if err != nil {
-		return Delivery{}, err
+		return nil, nil, err
 	}
 	a := answer.Attestation
 	if a.Box != mail.Inbox || a.Stream != request.Stream || a.Position.Number < request.Number {
-		return Delivery{}, fmt.Errorf("%w: the attestation is for something else", chain.ErrInvalid)
+		return nil, nil, fmt.Errorf("%w: the attestation is for something else", chain.ErrInvalid)
 	}
 	history, err := node.History(ctx, a.Key)
 	if err != nil {
-		return Delivery{}, err
+		return nil, nil, err
 	}
 	d := &Dossier{Network: c.network.ID, Receipt: &mail.Receipt{Message: a.Position, Attestation: a}, Key: &history.Key}
 	if err := c.gathererAt(node).gather(ctx, d); err != nil {
-		return Delivery{}, err
+		return nil, nil, err
 	}
 	finding, err := d.Verify(c.revised(nil))
 	if err == nil && !time.Now().Before(finding.Expiry) {
 		err = errors.New("its receipt has expired")
 	}
-	return Delivery{Receipt: *d.Receipt, Key: d.Key, At: time.Now()}, err
+	return d, answer.Recounted, err
 }
 
 // pass signs one for a call to a member.

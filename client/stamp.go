@@ -37,6 +37,7 @@ const (
 var errNoSeal = fmt.Errorf("%w: it has no seal for the stamp", mail.ErrUnavailable)
 
 // ErrTooLate is returned by Stamp for a receipt whose key has expired, or whose anchors have retired, without a stamp.
+// Its sender may still be able to Renew it.
 var ErrTooLate = errors.New("the receipt has expired, so it is too late to stamp it")
 
 // digest is what the anchors stamp. It covers the checkpoints, or retired anchors could later confirm a key that was
@@ -85,9 +86,9 @@ func (d *Dossier) unsealed() *chain.Timestamp {
 	return &chain.Timestamp{Stamp: d.Stamp.Stamp, Restamp: d.Stamp.Restamp}
 }
 
-// needsStamp reports whether d has no stamp, or one that was made too late: after the anchors that signed the
+// NeedsStamp reports whether d has no stamp, or one that was made too late: after the anchors that signed the
 // stamp, or those that signed the checkpoint, were retired. Nobody may have known of that revision yet.
-func (d *Dossier) needsStamp(n *chain.Network) bool {
+func (d *Dossier) NeedsStamp(n *chain.Network) bool {
 	if d.Stamp == nil {
 		return true
 	}
@@ -130,12 +131,12 @@ func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
 // stampAll gives each of some receipts the stamp or the seal that it lacks.
 func stampAll(ctx context.Context, c *Client, dossiers []*Dossier) error {
 	n := c.revised(slices.MaxFunc(dossiers, func(a, b *Dossier) int { return len(a.Revisions) - len(b.Revisions) }).Revisions)
-	stamped := slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return d.needsStamp(n) })
-	_, err := c.eachGroup(ctx, stamped, c.fetchSeal)
+	stamped := slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return d.NeedsStamp(n) })
+	_, err := eachGroup(ctx, groupBy(stamped, c.needOf), c.fetchSeal)
 	for range stampRounds {
 		n = c.revised(nil)
-		dossiers = slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return !d.needsStamp(n) })
-		ready, failure := c.eachGroup(ctx, dossiers, c.readyToStamp)
+		dossiers = slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return !d.NeedsStamp(n) })
+		ready, failure := eachGroup(ctx, groupBy(dossiers, c.needOf), c.readyToStamp)
 		dossiers, err = ready, errors.Join(err, failure)
 		for batch := range slices.Chunk(dossiers, stampBatch) {
 			if failure := c.stampBatch(ctx, batch); failure != nil {
@@ -150,10 +151,9 @@ func stampAll(ctx context.Context, c *Client, dossiers []*Dossier) error {
 }
 
 // eachGroup serves the groups side by side, and returns the dossiers of those that have succeeded.
-func (c *Client) eachGroup(
-	ctx context.Context, dossiers []*Dossier, serve func(context.Context, []*Dossier) error,
+func eachGroup(
+	ctx context.Context, groups [][]*Dossier, serve func(context.Context, []*Dossier) error,
 ) ([]*Dossier, error) {
-	groups := c.groupsOf(dossiers)
 	errs := make([]error, len(groups))
 	var work errgroup.Group
 	work.SetLimit(groupsAtOnce)
@@ -173,19 +173,25 @@ func (c *Client) eachGroup(
 	return slices.Concat(groups...), errors.Join(errs...)
 }
 
-// groupsOf puts together the dossiers that need the same answer: the proof of one key, or the seal of one stamp.
-func (c *Client) groupsOf(dossiers []*Dossier) [][]*Dossier {
+// groupBy puts together the dossiers that need the same answer.
+func groupBy(dossiers []*Dossier, needOf func(*Dossier) quorum.Hash) [][]*Dossier {
 	groups := map[quorum.Hash][]*Dossier{}
 	for _, d := range dossiers {
-		need := d.Receipt.Attestation.Key.ID
-		if d.Stamp != nil {
-			need = d.Stamp.Stamp.ID(c.network, d.digest(c.network))
-		} else if len(d.Pages) > 0 {
-			need = d.digest(c.network)
-		}
+		need := needOf(d)
 		groups[need] = append(groups[need], d)
 	}
 	return slices.Collect(maps.Values(groups))
+}
+
+// needOf names what Stamp fetches for a dossier: the proof of one key, or the seal of one stamp.
+func (c *Client) needOf(d *Dossier) quorum.Hash {
+	switch {
+	case d.Stamp != nil:
+		return d.Stamp.Stamp.ID(c.network, d.digest(c.network))
+	case len(d.Pages) > 0:
+		return d.digest(c.network)
+	}
+	return d.Receipt.Attestation.Key.ID
 }
 
 // readyToStamp gives a group the proof of its key, and checks that there is time.
@@ -257,7 +263,7 @@ func (c *Client) stampBatch(ctx context.Context, batch []*Dossier) error {
 		for i, d := range batch {
 			own := chain.Stamp{Path: slices.Concat(paths[i], stamp.Path), Cosignatures: stamp.Cosignatures}
 			d.Stamp, d.Revisions = &chain.Timestamp{Stamp: own}, n.Revisions()
-			if d.expiredAt(n, stamp.Time()) || d.needsStamp(n) {
+			if d.expiredAt(n, stamp.Time()) || d.NeedsStamp(n) {
 				d.Stamp = nil
 			}
 		}

@@ -11,7 +11,7 @@ A client that moved to another network waited 63 to 76 s for receipts. Its poole
 | Give a connection up after 10 s | 23 and 27 s. An overloaded node is silent too, so its clients would all dial again. |
 | Dial afresh when a call times out | Not built, for the same reason. |
 | `TCP_USER_TIMEOUT` | Not built. It also ends a connection whose window is closed, which is how a full node pushes back. |
-| Ask `TCP_INFO` whether the far kernel acknowledges | Not built. It would see a router's change of address too, but only on Linux, and a reader would need keepalives. |
+| Ask `TCP_INFO` whether the far kernel acknowledges | Added later, for [a router that forgets](bugs/HG38.md). It works only on Linux, and for a reader only once that sends something. |
 | **Ask the machine every 2 s whether it still has the connection's address** | Chosen. It sends nothing. The longest wait in the schedule `roaming` was 1.4 s, for senders and readers. |
 
 This adds a timer and removes none: the ping after 30 s still finds a node that has died. So it does a router that changes its own address and drops the old connections without a reset.

@@ -14,7 +14,6 @@ Five independent tests tried to break the fixes on real processes, and read each
 
 ## Failures without a known cause
 
-- `TestWhatEachReleaseStoredOpensWhole/626e01b6-files/stamps` failed once on a heavily loaded machine.
 - TypeScript's "one node cannot hide the way to a survivor" failed in 2 of 4 runs while the tests of gaps came before it, and in none of 7 with them after it.
 - A draft of [the mirrors](stamp-mirrors.md) only added idle frames to the simulator. `TestSeeds/6859` (an anchor stayed at an old key), `TestSeeds/306` (a section never split) and `TestLinksRideAlongOnceAfterAStrangersFirstMessage` then failed.
 
@@ -26,8 +25,7 @@ The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN
 ## Leads
 
 - A holder that returns stays evicted once the section has forgotten its stream (3 of 3 runs, no control).
-- With several anchors, `revise` counts the report of one that has yet to recover its log (by reading).
-- A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost.
+- A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
 
 ## Costs
 

@@ -101,7 +101,7 @@ func describeLog(network *chain.Network, reports stamplog.Reports, anchor chain.
 	case r.Revision != terms.Number:
 		log.State = fmt.Sprintf("has revision %d, and this network file has %d", r.Revision, terms.Number)
 	case r.State == call.LogRestoring:
-		log.State = "waits for the members of its section, which have copies of its log"
+		log.State = "has restarted, and waits to compare its log with the other anchors', or else its section's"
 	case r.State == call.LogClosing:
 		log.State = "waits for the new anchors to stamp its log"
 	case r.State == call.LogUnmirrored:

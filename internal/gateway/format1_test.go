@@ -90,9 +90,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 6) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 7) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 6, and this build reads 1 to 5") {
+	if err == nil || !strings.Contains(err.Error(), "has format 7, and this build reads 1 to 6") {
 		t.Error(err)
 	}
 }

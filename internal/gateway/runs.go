@@ -21,9 +21,9 @@ var (
 
 const hashSize = len(quorum.Hash{})
 
-// setDossier gives a record its receipt file, but for the hashes of its run.
+// setDossier gives a record its receipt file, but for the hashes of its run. A renewed receipt may lead beyond that.
 func (r *record) setDossier(d *client.Dossier) {
-	if r.Run != nil {
+	if r.Run != nil && *r.Run == d.Receipt.Attestation.Position.Hash {
 		d = new(*d)
 		d.Receipt = new(*d.Receipt)
 		d.Receipt.Later = nil
@@ -64,7 +64,7 @@ func countUsers(tx *boltfile.Tx, run *quorum.Hash, change int64) error {
 // dossierIn returns a record's whole receipt file.
 func dossierIn(tx *boltfile.Tx, r *record) (*client.Dossier, error) {
 	d, err := client.ParseDossier(r.Dossier)
-	if err != nil || r.Run == nil {
+	if err != nil || r.Run == nil || len(d.Receipt.Later) > 0 {
 		return d, err
 	}
 	count := int(d.Receipt.Attestation.Position.Number - d.Receipt.Message.Number)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
 )
@@ -19,26 +21,45 @@ const (
 	batchTime = 10 * time.Minute
 	// closingTime bounds the stamping of a gateway that stops. It lets a second member be asked.
 	closingTime = 15 * time.Second
+	// revisionPolls is how often in a key's life an idle gateway asks for revisions: by default every five minutes.
+	revisionPolls = 72
 )
 
-// unstampedBucket has, in order of delivery, the keys of the records whose receipts wait for a stamp.
-var unstampedBucket = []byte("unstamped")
+var (
+	// unstampedBucket has, in order of delivery, the keys of the records whose receipts may need a stamp.
+	unstampedBucket = []byte("unstamped")
+	// reviewedKey, in formatBucket, has the ID of the revision by which the other receipts have been judged.
+	reviewedKey = []byte("reviewed")
+)
 
 func awaitStamp(tx *boltfile.Tx, r *record) error {
 	if r.Dossier == nil {
 		return nil
 	}
-	bucket := tx.Bucket(unstampedBucket)
-	place, err := bucket.NextSequence()
-	return errors.Join(err, bucket.Put(binary.BigEndian.AppendUint64(nil, place), []byte(r.Key)))
+	return queueForStamp(tx, []byte(r.Key))
 }
 
-// openUnstamped makes that bucket, with the receipts that a journal had before there were stamps.
-func openUnstamped(tx *boltfile.Tx) error {
-	if bucket, err := tx.CreateBucketIfNotExists(unstampedBucket); err != nil || bucket.Sequence() > 0 {
-		return err
-	}
-	return eachRecord(tx, awaitStamp)
+func queueForStamp(tx *boltfile.Tx, key []byte) error {
+	bucket := tx.Bucket(unstampedBucket)
+	place, err := bucket.NextSequence()
+	return errors.Join(err, bucket.Put(binary.BigEndian.AppendUint64(nil, place), key))
+}
+
+func isReviewed(tx *boltfile.Tx, n *chain.Network) bool {
+	id := n.LatestID()
+	return bytes.Equal(tx.Bucket(formatBucket).Get(reviewedKey), id[:])
+}
+
+// review queues all receipts once for each revision, since that may have retired their anchors before they were stamped.
+func (j *journal) review(n *chain.Network) error {
+	return j.change(func(tx *boltfile.Tx) error {
+		if isReviewed(tx, n) {
+			return errUnchanged
+		}
+		id := n.LatestID()
+		err := tx.Bucket(recordBucket).ForEach(func(key, _ []byte) error { return queueForStamp(tx, bytes.Clone(key)) })
+		return errors.Join(err, tx.Bucket(formatBucket).Put(reviewedKey, id[:]))
+	})
 }
 
 // keptReceipt is a record's receipt file, on its way to the anchors and back.
@@ -46,10 +67,10 @@ type keptReceipt struct {
 	key     string
 	was     []byte
 	dossier *client.Dossier
-	again   bool // it has no stamp, and there is still time
+	again   bool // it needs a stamp, and may yet get one
 }
 
-// unstamped returns the first places in that bucket, and those of their receipts that still lack a stamp.
+// unstamped returns the first places in that bucket, and their receipts.
 func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err error) {
 	err = j.db.View(func(tx *boltfile.Tx) error {
 		cursor := tx.Bucket(unstampedBucket).Cursor()
@@ -59,7 +80,7 @@ func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err erro
 			if err != nil { // it has been deleted
 				continue
 			}
-			if dossier, err := dossierIn(tx, r); err == nil && dossier.Stamp == nil {
+			if dossier, err := dossierIn(tx, r); err == nil {
 				receipts = append(receipts, keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier})
 			}
 		}
@@ -69,18 +90,21 @@ func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err erro
 }
 
 // keepStamps frees some places, and saves each receipt that has a stamp, unless its record has changed meanwhile.
-func (j *journal) keepStamps(places [][]byte, receipts []keptReceipt) error {
+// The receipts have been judged by a network, and stay queued if a review by another has overtaken them.
+func (j *journal) keepStamps(n *chain.Network, places [][]byte, receipts []keptReceipt) error {
 	return j.db.Update(func(tx *boltfile.Tx) (err error) {
 		for _, place := range places {
 			err = errors.Join(err, tx.Bucket(unstampedBucket).Delete(place))
 		}
 		for _, kept := range receipts {
 			r, gone := read(tx, []byte(kept.key))
-			switch {
-			case gone != nil || !bytes.Equal(r.Dossier, kept.was):
-			case kept.again:
+			if gone != nil || !bytes.Equal(r.Dossier, kept.was) {
+				continue
+			}
+			if kept.again || !isReviewed(tx, n) {
 				err = errors.Join(err, awaitStamp(tx, r))
-			case kept.dossier.Stamp != nil:
+			}
+			if kept.dossier.Stamp != nil {
 				r.setDossier(kept.dossier)
 				err = errors.Join(err, write(tx, r))
 			}
@@ -101,12 +125,28 @@ func (g *Gateway) keepStamping(ctx context.Context) {
 		case count == stampBatch:
 			wait = 0
 		case count == 0:
-			select {
-			case <-g.unstamped:
-			case <-ctx.Done():
-			}
+			g.awaitNews(ctx)
 		}
 	}
+}
+
+// awaitNews returns once there may be a new receipt, or a new revision.
+func (g *Gateway) awaitNews(ctx context.Context) {
+	every := max(g.config.Client.Network.Params.Lifetime/revisionPolls, stampEvery)
+	select {
+	case <-g.unstamped:
+	case <-ctx.Done():
+	case <-time.After(every):
+		ctx, cancel := context.WithTimeout(ctx, closingTime)
+		defer cancel()
+		_, _ = g.client.Section(ctx, g.Identity().Address()) // Revisions come with any key. The next poll tries again.
+	}
+}
+
+// network has all the revisions that the client knows.
+func (g *Gateway) network() (n *chain.Network) {
+	g.client.Verifier(func(v *chain.Verifier) { n = v.Network() })
+	return n
 }
 
 // stampRest is for a gateway that stops, since it may not run again while the receipts' keys live.
@@ -126,29 +166,53 @@ func (g *Gateway) stampRest() {
 
 // stampBatch returns how many places it has dealt with.
 func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
+	n := g.network()
+	if err := g.mustSave(g.journal.review(n)); err != nil {
+		return 0, err
+	}
 	places, receipts, err := g.journal.unstamped()
 	if err != nil || len(places) == 0 {
 		return 0, err
 	}
-	dossiers := make([]*client.Dossier, len(receipts))
-	for i, kept := range receipts {
-		dossiers[i] = kept.dossier
+	receipts = slices.DeleteFunc(receipts, func(kept keptReceipt) bool { return !kept.dossier.NeedsStamp(n) })
+	var live, lapsed []*client.Dossier
+	for _, kept := range receipts {
+		if hasLapsed(n, kept.dossier) {
+			lapsed = append(lapsed, kept.dossier)
+		} else {
+			live = append(live, kept.dossier)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, batchTime)
 	defer cancel()
-	err = g.client.Stamp(ctx, dossiers...)
-	for i, d := range dossiers {
-		receipts[i].again = d.Stamp == nil && d.Key != nil && time.Now().Before(d.Key.Expiry(g.config.Client.Network))
+	stamping, renewing := g.client.Stamp(ctx, live...), g.client.Renew(ctx, lapsed...)
+	unanswered := ctx.Err() != nil || errors.Is(renewing, context.DeadlineExceeded)
+	n = g.network()
+	for i, kept := range receipts {
+		hopeless := !unanswered && slices.Contains(lapsed, kept.dossier)
+		receipts[i].again = !hopeless && kept.dossier.NeedsStamp(n)
 	}
-	err = errors.Join(err, g.mustSave(g.journal.keepStamps(places, receipts)))
-	return len(places), err
+	return len(places), errors.Join(stamping, renewing, g.mustSave(g.journal.keepStamps(n, places, receipts)))
+}
+
+// hasLapsed reports whether a receipt's key has expired, and no stamp has come in time.
+func hasLapsed(n *chain.Network, d *client.Dossier) bool {
+	return (d.Key == nil || !time.Now().Before(d.Key.Expiry(n))) && d.NeedsStamp(n)
 }
 
 // complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.
 func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
 	had, proofs := dossier.Stamp, len(dossier.Founders)
-	if err := g.client.Complete(ctx, dossier); err != nil || dossier.Stamp == had && len(dossier.Founders) == proofs {
+	err := g.client.Complete(ctx, dossier)
+	n := g.network()
+	if hasLapsed(n, dossier) {
+		if failure := g.client.Renew(ctx, dossier); !errors.Is(failure, client.ErrTooLate) {
+			err = failure
+		}
+	}
+	if err != nil || dossier.Stamp == had && len(dossier.Founders) == proofs {
 		return err
 	}
-	return g.mustSave(g.journal.keepStamps(nil, []keptReceipt{{key: r.Key, was: r.Dossier, dossier: dossier}}))
+	kept := keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier, again: dossier.NeedsStamp(n)}
+	return g.mustSave(g.journal.keepStamps(n, nil, []keptReceipt{kept}))
 }

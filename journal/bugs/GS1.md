@@ -1,16 +1,21 @@
-# GS1. A gateway that is killed leaves its last receipts unstamped
+# GS1. A busy gateway's receipts are lost if they get no stamp for five hours
 
 State: open.
 
 **Found by.** The fixing of [LO14](LO14.md).
 
-**How it showed.** A gateway is killed just after a 200. The receipt is stamped only at its next start.
+**How it showed.** A gateway is killed just after a 200. The receipt is stamped only at its next start, and never if its key has expired by then.
 
 **Cause.** The 200 does not wait for the stamp.
 
-**Fix.** None is in. We had the 200 wait up to 5 s for the stamp ([patch](../gateway-state-stamps.patch)). The anchors stamp once a second under load, so each POST then took about two seconds on loopback.
+**Fix.** In part. A gateway now has such a receipt renewed (`Client.Renew`): the recipient's section signs the stream's head again, and a member of the sender's gives the hashes that lead there. That costs a POST nothing.
+It also covers anchors that were down for a key's life, and stamps that [a revision voids](LO33.md) after the key has expired. The receipt's date is then that of the renewal.
+
+A section keeps only a stream's last 256 hashes, and a receipt has room for 1,024. So an older message's receipt cannot be renewed.
+
+We also had the 200 wait up to 5 s for the stamp ([patch](../gateway-state-stamps.patch)). The anchors stamp once a second under load, so each POST then took about two seconds on loopback.
 `two gateways share their keys` went from 19 s to 141 s, of the 180 that it is allowed. The wait also cannot cover anchors that are down, since mail must flow without them.
 
-**Test.** `TestApplications/a_gateway_stamps_its_receipts_as_it_stops`.
+**Test.** `TestAGatewayMendsReceiptsThatHaveNoGoodStamp` demands the renewal, and expects it to fail behind 300 later messages. `TestApplications/a_gateway_stamps_its_receipts_as_it_stops` shows the late stamp.
 
-**Known issue.** If a gateway is killed, and stays down for over five hours, the receipts of its last two seconds can no longer be stamped, unless their files were fetched. The keys stay delivered.
+**Cost.** The gateway's journal has format 6, since a renewed receipt keeps its own hashes.

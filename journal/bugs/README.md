@@ -15,19 +15,16 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
 - [HO20](HO20.md): A quorum of a superseded, unexpired key can lead onto a false branch an anchor that was down for that handover, or a former anchor that has kept its key. The fork is reported. (`TestAnAnchorThatMissedAHandoverTakesNoFalseLink`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
-- [LO33](LO33.md): If an anchor is removed with `--overlap 0s`, a gateway's receipts from between drafting and publishing become invalid for good, unless they are fetched before their key expires. (`TestOpenBugs/LO33`)
-- [LO40](LO40.md): If anchors are replaced by a draft from before the network's first stamp, `network stamps` exits with 0 too soon. Receipts that only a retired anchor has stamped then become invalid. (`TestOpenBugs/LO40`)
 - [KN5](KN5.md): Accepted mail stays in a section that has lost its quorum, if its certificate is two keys old or its recipient is there too. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`)
 - [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA42](WA42.md): Once a section that is short of room forgets old streams, a running reader counts their mail as missed, though it has read it. The false count can hide a real loss. (`TestOpenBugs/WA42`)
 - [WA43](WA43.md): If a list of devices was edited under 626e01b6, and a device has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
 - [WA46](WA46.md): Mail that is acknowledged while a rollback's lost mail is coming back can stay in the mailbox, and come again to a reader with no state. Nothing is lost. (no test yet)
-- [LO29](LO29.md): If two rival revisions name different anchors, receipt files of the side that the cure drops are invalid for holders of the other. (`TestAReceiptOutlastsARivalThatNamedOtherAnchors`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
 - [GS3](GS3.md): If a gateway's disk is lost with messages that are claimed in its key log and in no backup, their keys get 410 for good. Those that had not left never arrive, even if they are posted again. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
-- [GS1](GS1.md): If a gateway is killed, and stays down for over five hours, the receipts of its last two seconds can no longer be stamped, unless their files were fetched. The keys stay delivered. (`TestApplications/a_gateway_stamps_its_receipts_as_it_stops`)
+- [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
 - [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
@@ -96,7 +93,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Late mail
 
 - [RB9](RB9.md): If over half of a recipient's section loses mail while its outbox is in doubt, as after a long outage, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAnOutboxInDoubtPassesAGap`)
-- [HG38](HG38.md): If a router forgets a gateway's connections, it sends nothing for over 45 s. Nothing is lost. (`TestOpenBugs/HG38`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
 - [AC1](AC1.md): While a section is loaded, and for some 20 s afterwards, mail for a section that is down waits up to a minute to be accepted. A sender that has no state and leaves sooner has no promise for it. No accepted mail is lost. (`TestALoadedSectionAcceptsMailForASectionThatIsDown`)

@@ -59,6 +59,9 @@ type Receipt struct {
 	Number uint64
 	Known  chain.Known
 	Pass   mail.Pass // the sender's
+	// Renew has the recipient's section sign again, under its present key.
+	// Recounted then has the content hashes after Number, as far as the member has them.
+	Renew bool
 }
 
 // Read subscribes to a mailbox. The events are Mail and CaughtUp, without end;

@@ -45,7 +45,7 @@ type LogState int
 const (
 	LogSettled        LogState = iota
 	LogClosing                 // the anchors have changed, and have yet to stamp its head
-	LogRestoring               // too few mirrors have answered since a sole anchor started, so the log may lack stamps
+	LogRestoring               // too few anchors or mirrors have answered since its start, so it may lack stamps
 	LogAwaitingClosed          // too few of the former anchors have closed their logs, and they still can
 	LogUnmirrored              // a sole anchor and its mirrors have yet to copy each other's logs
 )

@@ -1,19 +1,23 @@
 package outbox
 
 import (
+	"time"
+
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // No client takes a founder's sum from a node. So if a stored receipt is one, the destination is asked to sign again.
+// It is asked too for a sender whose receipt has expired without a stamp.
 
 // maxRenewalCalls bounds the calls that wait for one stream's new receipt.
 const maxRenewalCalls = 16
 
-// renewal is the calls that wait for a receipt in place of a founder's sum.
+// renewal is the calls that wait for a new receipt.
 type renewal struct {
 	calls []waitingCall
 	timer env.Timer
@@ -42,6 +46,7 @@ func (r *Receipts) renewFor(id call.ID, request call.Receipt, position mail.Posi
 		r.Env.Refuse(id, mail.ErrPending)
 		return
 	}
+	r.Env.Charge(r.Env.Cause.Host, quota.Lookup*time.Duration(min(position.Number-request.Number, mail.Window)))
 	waiting.calls = append(waiting.calls, waitingCall{id, request})
 }
 
@@ -70,6 +75,12 @@ func (r *Receipts) endRenewal(name mail.Stream, receipt *mail.Attestation) {
 			r.Env.Refuse(c.id, mail.ErrPending)
 			continue
 		}
-		r.Env.Reply(c.id, call.Delivered{Attestation: *receipt, Proof: r.calls.proof(receipt, c.request.Known)}, true)
+		answer := call.Delivered{Attestation: *receipt, Proof: r.calls.proof(receipt, c.request.Known)}
+		if c.request.Renew {
+			for _, step := range r.calls.hashes(name, c.request.Number, receipt.Position.Number) {
+				answer.Recounted = append(answer.Recounted, step.Content)
+			}
+		}
+		r.Env.Reply(c.id, answer, true)
 	}
 }

@@ -235,7 +235,7 @@ func (cs *calls) deliver(d *pendingDelivery, receipt *mail.Attestation, path []p
 	}
 }
 
-// Receipt tells a sender what has become of a message. It sets off no work, so a
+// Receipt tells a sender what has become of a message. Unless it is asked to renew, it sets off no work, so a
 // receipt is served as it is, even if only a resend could get one that still counts.
 func (o *Outbox) Receipt(id call.ID, request call.Receipt) {
 	if err := o.askedBySender(request.Stream, &request.Pass); err != nil {
@@ -247,7 +247,7 @@ func (o *Outbox) Receipt(id call.ID, request call.Receipt) {
 		o.Env.Refuse(id, fmt.Errorf("%w: it has not heard of that message", mail.ErrGap))
 	case entry.Attestation == nil || request.Number > entry.Attestation.Position.Number:
 		o.Env.Refuse(id, mail.ErrPending)
-	case o.Atlas.FoundersSum(entry.Attestation):
+	case request.Renew || o.Atlas.FoundersSum(entry.Attestation):
 		o.Receipts.renewFor(id, request, entry.Released)
 	default:
 		o.Env.Reply(id, call.Delivered{Attestation: *entry.Attestation, Proof: o.calls.proof(entry.Attestation, request.Known)}, true)

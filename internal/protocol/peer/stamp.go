@@ -84,7 +84,16 @@ func (m *StampLogged) Code(c *wire.Coder) {
 }
 
 // AskSeal asks an anchor for all that makes a root's stamp outlast its signers.
-type AskSeal struct{ LogStamp }
+type AskSeal struct {
+	LogStamp
+	Revision quorum.Hash // the ID of the asker's latest
+}
+
+// Code implements the canonical encoding.
+func (m *AskSeal) Code(c *wire.Coder) {
+	m.LogStamp.Code(c)
+	m.Revision.Code(c)
+}
 
 // Seal answers an AskSeal.
 type Seal struct {

@@ -72,14 +72,24 @@ func (a *archive) serves(head chain.LogHead) bool { return a.holds(head) || a.ow
 
 // held returns the logs that the node serves, and that the others should have too.
 // Nodes may differ in which closed logs they keep of an owner who has reached maxClosings, so those are left out.
-func (a *archive) held() []chain.LogHead {
-	heads, all := a.sealed(), closedLogs(a.env)
+// So are the logs of a revision that has a rival, which the rival's holders do not take.
+func (a *archive) held() (heads []chain.LogHead) {
+	for _, r := range a.env.Net.Revisions() {
+		if !a.hasRival(r.Number) {
+			heads = append(heads, r.Logs...)
+		}
+	}
+	all := closedLogs(a.env)
 	for _, closed := range all {
-		if len(closings(all, closed.Revision, closed.Owner.Key)) < maxClosings {
+		if len(closings(all, closed.Revision, closed.Owner.Key)) < maxClosings && !a.hasRival(closed.Revision) {
 			heads = append(heads, closed.Head)
 		}
 	}
 	return slices.DeleteFunc(heads, func(head chain.LogHead) bool { return !a.serves(head) })
+}
+
+func (a *archive) hasRival(number uint64) bool {
+	return slices.ContainsFunc(a.section.RivalRevisions(), func(r chain.Revision) bool { return r.Number == number })
 }
 
 // sync asks some nodes for the next page of each copy that has stalled.
@@ -184,12 +194,12 @@ func (s *search) under(head chain.LogHead) (chain.Path, bool) {
 // is: rivals are cured by a successor, and this anchor may never have heard of them.
 func (a *archive) seal(digest quorum.Hash, stamp *chain.Stamp) *chain.Path {
 	var sealers, disputed, untimely []*chain.Terms
-	before, rivals := &a.env.Net.First, a.section.RivalRevisions()
+	before := &a.env.Net.First
 	for _, r := range a.env.Net.Revisions() {
 		switch {
 		case !before.Enough(stamp.Signers()) && !r.Enough(stamp.Signers()):
 			untimely = append(untimely, &r.Terms)
-		case slices.ContainsFunc(rivals, func(rival chain.Revision) bool { return rival.Number == r.Number }):
+		case a.hasRival(r.Number):
 			disputed = append(disputed, &r.Terms)
 		default:
 			sealers = append(sealers, &r.Terms)

@@ -92,10 +92,10 @@ func (c *closer) done(revision uint64) bool {
 // due returns the revisions for which this anchor has yet to close its log, and still can.
 func (c *closer) due() []*chain.Terms {
 	n, self := c.env.Net, c.env.Anchor.Public()
-	if c.own.size() == 0 {
-		return nil
-	}
 	return slices.DeleteFunc(beforeChanges(n), func(t *chain.Terms) bool {
+		if next := n.Revisions()[t.Number-1]; c.own.size() == 0 && len(next.Logs) > 0 {
+			return true // The network has had stamps, so this log is lost, and must not stand in for another.
+		}
 		return !t.Signers().Has(self) || !c.env.Now.Before(n.Ends(t.ID(n))) || c.done(t.Number)
 	})
 }

@@ -52,7 +52,7 @@ func (c coverage) awaitsClosed() bool {
 	terms := allTerms(e.Net)
 	for i, next := range terms[1:] {
 		last := terms[i]
-		closable := !last.SameAnchors(next) && len(next.Logs) > 0 && e.Now.Before(e.Net.Ends(last.ID(e.Net)))
+		closable := !last.SameAnchors(next) && e.Now.Before(e.Net.Ends(last.ID(e.Net)))
 		if closable && !enough(last, len(c.closed(last))) {
 			return true
 		}
@@ -100,7 +100,8 @@ func (c coverage) held(heads []chain.LogHead) []chain.LogHead {
 func (c coverage) closed(t *chain.Terms) map[quorum.PublicKey]chain.LogHead {
 	heads := map[quorum.PublicKey]chain.LogHead{}
 	for _, closed := range closedLogs(c.archive.env) {
-		if closed.Revision == t.Number && closed.Head.Size > heads[closed.Owner.Key].Size && c.archive.serves(closed.Head) {
+		longest := closed.Head.Size >= heads[closed.Owner.Key].Size
+		if closed.Revision == t.Number && longest && c.archive.serves(closed.Head) {
 			heads[closed.Owner.Key] = closed.Head
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
@@ -109,4 +111,64 @@ func TestALogThatIsClosedAgainIsCopied(t *testing.T) {
 	}
 	w.renew()
 	w.wantSealed(all)
+}
+
+// The draft is older than any stamp, and the anchors that it replaces are down when it is published.
+func TestFormerAnchorsAreAwaitedThoughTheDraftSealsNoLog(t *testing.T) {
+	for i, name := range []string{"four, idle", "four", "sole, idle", "sole", "sole, idle and wiped", "sole and wiped"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.newSection()
+			if i >= 2 {
+				w.Revise(w.oneAnchor)
+				w.publish()
+			}
+			all, old := w.stamps(i%2), w.anchors()
+			stop(old...)
+			w.Revise(w.oneAnchor, overlap)
+			w.publish()
+			if r := w.report(w.anchors()[0]); r.State != call.LogAwaitingClosed {
+				t.Fatalf("the new anchor is in state %d", r.State)
+			}
+			for _, n := range old {
+				n.down = false
+				if i >= 4 {
+					w.restart(n, kv.NewMemory())
+				}
+			}
+			w.run(time.Minute)
+			w.wantCopied()
+			stop(old...)
+			w.renew()
+			w.wantSealed(all)
+		})
+	}
+}
+
+func TestAnAnchorSaysThatItHasYetToRecoverItsLog(t *testing.T) {
+	w := newWorld(t)
+	all, old := w.unequalLogs(), w.anchors()
+	stop(old[2:]...)
+	w.wipe(old[0])
+	if r := w.report(old[0]); r.State != call.LogRestoring {
+		t.Errorf("with %d of %d stamps it is in state %d", r.Head.Size, len(all), r.State)
+	}
+	old[2].down = false
+	w.run(time.Minute)
+	if r := w.report(old[0]); r.State != call.LogSettled || r.Head.Size < int64(len(all)) {
+		t.Errorf("with %d of %d stamps it is in state %d", r.Head.Size, len(all), r.State)
+	}
+}
+
+// `network stamps` asks only the anchors, so other nodes may lack the revision when it exits.
+func TestAMemberThatLacksARevisionGivesItsSeals(t *testing.T) {
+	w := newWorld(t)
+	w.Builder = chaintest.New(chaintest.Config{}) // the same network, before its first revision
+	w.publish()
+	for range 2 {
+		all, before := w.stamps(2), w.Network
+		w.renew()
+		w.member.env.Net = before
+		w.wantSealed(all)
+	}
 }

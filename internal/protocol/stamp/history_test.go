@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -191,17 +190,37 @@ func (h *history) reviseLosingStores() {
 	h.run(2 * time.Minute)
 }
 
+// Each side's anchors make receipts. The cure renews the side that is to go, and its successor replaces those anchors.
 func TestAReceiptOutlastsARivalThatNamedOtherAnchors(t *testing.T) {
 	h := &history{world: newWorld(t)}
 	h.key = h.Genesis()
-	other := h.Branch()
-	other.Revise()
-	h.Revise(h.fourAnchors, overlap)
-	h.publish()
 	h.makeReceipt()
-	cured, err := h.Network.Revise(other.Revise(overlap, sealing(h.anchors()...)))
-	h.check(err)
-	h.audit(cured)
-	_, err = h.files[0].Verify(other.Network)
-	knownbug.Expect(t, "LO29", "no checkpoint confirms", err)
+	common := h.Network
+	var sides []*chain.Network
+	for range 2 {
+		h.Network = common
+		h.Revise(h.fourAnchors, overlap, sealing(h.byKey[common.Latest().Anchors[0].Key]))
+		h.publish()
+		h.makeReceipt()
+		sides = append(sides, h.Network)
+	}
+	h.other = sides[0]
+	kept, dropped := sides[0].Latest(), h.anchors()
+	if _, err := h.files[2].Verify(h.other); err == nil {
+		t.Fatal("a rival counts before any cure, so retired offline keys could forge receipts")
+	}
+	h.revise(false)
+	h.revise(false, overlap, func(t *chain.Terms) { t.Anchors = kept.Anchors })
+	for range 2 {
+		h.audit(h.Network)
+		h.audit(h.other)
+		stop(dropped...)
+		h.Advance(8 * 24 * time.Hour)
+		h.settle()
+	}
+	h.revise(false, h.fourAnchors, overlap)
+	h.Advance(8 * 24 * time.Hour)
+	h.settle()
+	h.audit(h.Network)
+	h.audit(h.other)
 }

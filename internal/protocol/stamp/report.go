@@ -9,7 +9,7 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// reports are the operators' calls that give a sole anchor's mirrors a moment to restore its log.
+// reports are the operators' calls that give the other anchors, or the mirrors, a moment to restore the log.
 type reports struct {
 	calls []call.ID
 	timer env.Timer
@@ -23,12 +23,21 @@ func (s *Service) Report(id call.ID) {
 		return
 	}
 	s.reports.calls = append(s.reports.calls, id)
-	if !s.primary.restoring() {
+	if s.recovered() {
 		s.answerReports()
 	} else if !s.reports.timer.Running() {
-		s.primary.poll()
+		s.recovery.ask()
+		if s.primary.restoring() {
+			s.primary.poll()
+		}
 		e.Set(&s.reports.timer, anchorTimeout, s.answerReports)
 	}
+}
+
+// recovered reports whether the log has all that the anchor confirmed before it last started.
+// A former anchor has nobody left to read.
+func (s *Service) recovered() bool {
+	return (!inOffice(s.env) || s.recovery.sufficient()) && !s.primary.restoring()
 }
 
 func (s *Service) answerReports() {
@@ -42,10 +51,10 @@ func (s *Service) answerReports() {
 func (s *Service) report() call.LogReport {
 	e := s.env
 	r := call.LogReport{Time: chain.Millis(e.Now), Revision: e.Net.Latest().Number, Head: s.archive.own.head()}
-	covered := coverage{s.archive, s.recovery.sufficient() && !s.primary.restoring()}
+	covered := coverage{s.archive, s.recovered()}
 	r.Held, r.Lacking = s.archive.held(), covered.needed()
 	switch {
-	case s.primary.restoring():
+	case !covered.recovered:
 		r.State = call.LogRestoring
 	case len(s.closer.due()) > 0:
 		r.State = call.LogClosing

@@ -41,10 +41,6 @@ func newSealFinder(e *env.Env) *sealFinder { return &sealFinder{e, map[quorum.Ha
 // find gives then the best timestamp that any anchor has for a digest's stamp, or nil if none answers.
 func (f *sealFinder) find(digest quorum.Hash, stamp chain.Stamp, then func(*chain.Timestamp)) {
 	n := f.env.Net
-	if len(n.Revisions()) == 0 { // so nothing is sealed
-		then(&chain.Timestamp{Stamp: stamp})
-		return
-	}
 	id := stamp.ID(n, digest)
 	q, running := f.queries[id]
 	if !running {
@@ -52,7 +48,7 @@ func (f *sealFinder) find(digest quorum.Hash, stamp chain.Stamp, then func(*chai
 		q.best.Stamp.Cosignatures = stamp.Cosignatures
 		f.queries[id] = q
 		f.env.Set(&q.timer, anchorTimeout, func() { f.finish(id) })
-		sendToAnchors(f.env, &peer.AskSeal{LogStamp: peer.LogStamp{Root: q.root, Stamp: q.best.Stamp}})
+		sendToAnchors(f.env, &peer.AskSeal{LogStamp: peer.LogStamp{Root: q.root, Stamp: q.best.Stamp}, Revision: n.LatestID()})
 	}
 	q.waiting = append(q.waiting, func(best *chain.Timestamp) {
 		if best != nil {

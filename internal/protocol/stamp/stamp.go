@@ -95,8 +95,7 @@ func (s *Service) Receive(from quorum.PublicKey, message peer.Message) {
 		s.member.stamped(from, m)
 	case *peer.AskSeal:
 		if inOffice(s.env) {
-			seal := peer.Seal{ID: m.Stamp.ID(s.env.Net, m.Root), Timestamp: s.archive.extend(m.Root, m.Stamp)}
-			s.env.Send(chain.Contact{Key: from}, &seal)
+			s.serveSeal(chain.Contact{Key: from}, m)
 		}
 	case *peer.Seal:
 		s.seals.answered(from, m)
@@ -112,6 +111,14 @@ func (s *Service) Receive(from quorum.PublicKey, message peer.Message) {
 			s.receiveAsAnchor(anchor, message)
 		}
 	}
+}
+
+// serveSeal sends first any revisions that the asker lacks, without which it would take the seal for a false one.
+func (s *Service) serveSeal(to chain.Contact, m *peer.AskSeal) {
+	if revisions := s.env.Net.RevisionsAfter(m.Revision); len(revisions) > 0 {
+		s.env.Send(to, &peer.Revised{Revisions: revisions})
+	}
+	s.env.Send(to, &peer.Seal{ID: m.Stamp.ID(s.env.Net, m.Root), Timestamp: s.archive.extend(m.Root, m.Stamp)})
 }
 
 func (s *Service) mirrored(from quorum.PublicKey, m *peer.Mirrored) {
@@ -163,6 +170,7 @@ func (s *Service) receiveAsAnchor(anchor chain.Anchor, message peer.Message) {
 		s.recovery.serve(anchor, m)
 	case *peer.Logged:
 		s.recovery.take(anchor, m)
+		s.resume()
 	}
 }
 
@@ -193,6 +201,10 @@ func (s *Service) Stamp(id call.ID, request call.Stamp) {
 
 // Seal serves a client.
 func (s *Service) Seal(id call.ID, request call.Seal) {
+	if n := s.env.Net; len(n.Revisions()) == 0 && n.Knows(request.Revision) { // so neither has heard of any seal
+		s.env.Reply(id, call.Sealing{Timestamp: chain.Timestamp{Stamp: request.Stamp}}, true)
+		return
+	}
 	s.seals.find(request.Digest, request.Stamp, func(best *chain.Timestamp) {
 		if best == nil {
 			s.env.Refuse(id, errNoAnchors)
@@ -224,13 +236,16 @@ func (s *Service) Changed() {
 // replicating reports whether the node is a sole anchor with something to mirror. A network without stamps pays nothing.
 // An anchor that has lost everything need not ask, since its mirrors report by themselves.
 func (s *Service) replicating() bool {
-	return s.primary.active() && (s.primary.own.size() > 0 || len(s.archive.sealed()) > 0)
+	if !s.primary.active() {
+		return false
+	}
+	return s.primary.own.size() > 0 || len(s.archive.sealed()) > 0 || s.env.Net.FormerAnchors() != nil
 }
 
 // resume goes on with whatever has waited for the mirrors.
 func (s *Service) resume() {
 	s.notary.resume()
-	if !s.primary.restoring() {
+	if len(s.reports.calls) > 0 && s.recovered() {
 		s.answerReports()
 	}
 }

@@ -175,6 +175,11 @@ func (w *world) deliver(from, to *node, frame env.Frame) {
 		if _, promise := m.(*peer.Mirrored); promise && !frame.Durable {
 			w.Fatal("a mirror confirms a stamp before it has synced")
 		}
+		if revised, ok := m.(*peer.Revised); ok { // as package trust does
+			for i := range revised.Revisions {
+				to.env.Net, _ = to.env.Net.Revise(&revised.Revisions[i])
+			}
+		}
 		if w.tamper == nil || w.tamper(from, m) {
 			to.Receive(from.env.Self.Key, m)
 		}

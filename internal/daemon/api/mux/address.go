@@ -47,7 +47,7 @@ func (c *conn) noteSource(conn net.Conn) {
 	source := c.pool.sourceOf(conn)
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	c.connected, c.source = time.Now(), source
+	c.connected, c.socket, c.source = time.Now(), conn, source
 	c.pool.watchAddress(c)
 }
 
@@ -73,6 +73,7 @@ func (p *Pool) checkAddresses() {
 			c.fail(errMoved)
 		}
 	}
+	p.checkPaths()
 	p.watching = false
 	for _, c := range p.conns {
 		if moved && c.connected.IsZero() {

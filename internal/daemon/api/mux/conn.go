@@ -38,6 +38,7 @@ type conn struct {
 
 	dialled   time.Time
 	connected time.Time // zero while it is being dialled
+	socket    net.Conn  // nil until then
 	source    net.IP    // nil unless it is an address that the machine can lose
 
 	answered bool // the node has taken the upgrade
@@ -79,12 +80,10 @@ func (p *Pool) begin(url string, progress func(int)) *exchange {
 		p.conns[url] = c
 		go c.run()
 	}
-	if !c.expects() {
-		c.expected = time.Now()
-	}
+	c.expect()
 	c.last++
 	x := &exchange{conn: c, id: c.last, progress: progress, ready: make(chan struct{}, 1)}
-	c.calls[x.id], c.owed, c.unwanted = x, true, false
+	c.calls[x.id], c.unwanted = x, false
 	p.watchAddress(c)
 	return x
 }
@@ -152,8 +151,8 @@ func (c *conn) check() {
 	case silent < quietTime:
 		c.watch.Reset(quietTime - silent)
 	default:
-		c.last, c.pinged = c.last+1, true
-		c.writer.Put(&pb.ClientFrame{Call: c.last, Method: "Ping"})
+		c.pinged = true
+		c.ping()
 		c.watch.Reset(pingTime)
 	}
 }

@@ -26,6 +26,8 @@ type Pool struct {
 	TLS       *tls.Config
 	Addresses func() ([]net.Addr, error)
 
+	countRetransmits func(net.Conn) int // stands in for the kernel, in a test
+
 	mu        sync.Mutex // guards the connections' state too
 	conns     map[string]*conn
 	unreached map[string]time.Time // when a node could last not be dialled, unless it has been since

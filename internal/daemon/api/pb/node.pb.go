@@ -566,11 +566,13 @@ func (x *SendRequest) GetWantsBusy() bool {
 }
 
 type ReceiptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // Stream
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Known         []byte                 `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"` // as for Send
-	Pass          []byte                 `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`   // Pass, of the sender
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // Stream
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Known  []byte                 `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"` // as for Send
+	Pass   []byte                 `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`   // Pass, of the sender
+	// Asks for a new attestation, with the content hashes after the number as recounted.
+	Renew         bool `protobuf:"varint,5,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +633,13 @@ func (x *ReceiptRequest) GetPass() []byte {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *ReceiptRequest) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
 }
 
 type ReceiptResponse struct {
@@ -3287,12 +3296,13 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\arecount\x18\x03 \x01(\bR\arecount\x12\x1d\n" +
 	"\n" +
 	"wants_busy\x18\n" +
-	" \x01(\bR\twantsBusy\"j\n" +
+	" \x01(\bR\twantsBusy\"\x80\x01\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\fR\x05known\x12\x12\n" +
-	"\x04pass\x18\x04 \x01(\fR\x04pass\"G\n" +
+	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
+	"\x05renew\x18\x05 \x01(\bR\x05renew\"G\n" +
 	"\x0fReceiptResponse\x124\n" +
 	"\tdelivered\x18\x01 \x01(\v2\x16.lanternet.v1.AttestedR\tdelivered\"T\n" +
 	"\x0eExplainRequest\x12\x16\n" +

@@ -132,7 +132,8 @@ func (r Node) Send(ctx context.Context, request call.Send) iter.Seq2[call.Event,
 // Receipt makes a call.Receipt.
 func (r Node) Receipt(ctx context.Context, request call.Receipt) (call.Delivered, error) {
 	response, err := once[pb.ReceiptResponse](ctx, r, "Receipt", &pb.ReceiptRequest{
-		Stream: wire.Encode(&request.Stream), Number: request.Number, Known: wire.Encode(&request.Known), Pass: wire.Encode(&request.Pass),
+		Stream: wire.Encode(&request.Stream), Number: request.Number, Renew: request.Renew,
+		Known: wire.Encode(&request.Known), Pass: wire.Encode(&request.Pass),
 	})
 	if err != nil {
 		return call.Delivered{}, err
