@@ -48,7 +48,7 @@ func (o owedReceipts) add(file string, r owedReceipt) (path string, err error) {
 	if r.File, err = filepath.Abs(file); err != nil {
 		return "", err
 	}
-	earlier, _ := o.list() // keep reports a list that cannot be read
+	earlier, _ := o.list() // ready reports a list that cannot be read
 	for _, other := range earlier {
 		if other.File != r.File {
 			continue
@@ -68,7 +68,11 @@ func readOwedReceipt(path string) (*owedReceipt, error) {
 		return nil, err
 	}
 	r := &owedReceipt{path: path}
-	return r, json.Unmarshal(encoded, r)
+	if err := json.Unmarshal(encoded, r); err != nil {
+		return nil, fail(exitFailure, fmt.Errorf("%s is damaged: %w", path, err),
+			"restore that file, or delete it and give up the receipt that it kept")
+	}
+	return r, nil
 }
 
 // list returns all that it can read, oldest first.
@@ -189,6 +193,13 @@ func (s *sendRun) writeReceipt(ctx context.Context, c *client.Client, path strin
 	if err != nil {
 		return err
 	}
+	// A record can outlast the writing of its file, through a kill or a restore. That file may have gained since.
+	if written := s.writtenBefore(dossier); written != nil {
+		dossier = written
+	}
+	if dossier.Stamp != nil {
+		return os.Remove(path)
+	}
 	if err := s.saveDossier(ctx, c, dossier, s.receiptFile); err != nil {
 		if ctx.Err() == nil { // the file is at fault, and not the network
 			r.Unwritable = true
@@ -197,6 +208,19 @@ func (s *sendRun) writeReceipt(ctx context.Context, c *client.Client, path strin
 		return fail(exitPending, fmt.Errorf("the message was delivered, but its receipt is not written: %w", err), "%s", s.resumeHint())
 	}
 	return os.Remove(path)
+}
+
+// writtenBefore returns what the receipt's file holds, if that is a receipt of the same message, and otherwise nil.
+func (s *sendRun) writtenBefore(kept *client.Dossier) *client.Dossier {
+	if info, err := os.Stat(s.receiptFile); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, _ := os.ReadFile(s.receiptFile) // what cannot be read does not parse
+	written, err := client.ParseDossier(file)
+	if err != nil || written.Receipt == nil || written.Receipt.Message != kept.Receipt.Message {
+		return nil
+	}
+	return written
 }
 
 // writeEarlierReceipt is writeReceipt for a message of an earlier run. It does nothing if that may still be pending.

@@ -159,10 +159,22 @@ func (d Dir) Seed(network *chain.Network, secret *quorum.Secret, fill func(kv.St
 }
 
 // Settle is Seed for a directory that has its key already, as a founder's does.
+// The network file comes last, and a failure leaves neither that nor a store, so that it can be tried again.
 func (d Dir) Settle(network *chain.Network, fill func(kv.Store) error) error {
-	if err := d.SaveNetwork(network); err != nil {
-		return err
+	if files, _ := os.ReadDir(d.store()); len(files) > 0 { // Open reports a directory that cannot be read
+		return fmt.Errorf("%s is not empty: delete it if an interrupted founding has left it", d.store())
 	}
+	err := d.fillStore(fill)
+	if err == nil {
+		err = d.SaveNetwork(network)
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(d.NetworkFile()), os.RemoveAll(d.store()))
+	}
+	return nil
+}
+
+func (d Dir) fillStore(fill func(kv.Store) error) error {
 	disk, err := store.Open(d.store(), nil)
 	if err != nil {
 		return err

@@ -43,6 +43,7 @@ var scripts = []script{
 	{bugID: "LO27", symptom: `Bob reads 1 of 2 messages`},
 	{bugID: "WA42", symptom: `has missed nothing is told that it has`},
 	fixed("LO41"),
+	fixed("LO51"),
 	{bugID: "HG33", symptom: `holds all the tickets`},
 	{bugID: "HG1", symptom: `one that was away says: .*expired`},
 	{bugID: "HG11", symptom: `an accepted message has not arrived`},
@@ -78,6 +79,8 @@ var scripts = []script{
 	fixed("HG17"),
 	fixed("HG16"),
 	fixed("HG15"),
+	fixed("HG52"),
+	fixed("HG53"),
 }
 
 func TestOpenBugs(t *testing.T) {
