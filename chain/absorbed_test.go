@@ -77,7 +77,7 @@ func TestAForkedAskerInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b, archive := newBuilder(), kv.NewMemory()
 		b.SplitTo(3)
-		m, expired := newForkedMerge(b), rapid.Bool().Draw(t, "expired")
+		m, anchor, expired := newForkedMerge(b), rapid.Bool().Draw(t, "anchor"), rapid.Bool().Draw(t, "expired")
 		start := func() *chain.Verifier { return open(t, b, archive, chain.Neighbourhood) }
 		v := start()
 		if err := v.Adopt(b.Links[:len(b.Links)-2]); err != nil {
@@ -103,6 +103,9 @@ func TestAForkedAskerInAnyOrder(t *testing.T) {
 				v.AddFork(m.evidence())
 			default:
 				v.Add(b.Now, new(proofOf(rapid.SliceOfN(rapid.SampledFrom(links), 1, 3).Draw(t, "links")...)))
+			}
+			if anchor {
+				takeUnopposed(v, b.Now)
 			}
 			link, ok := v.Successor(m.asker.Ref.ID)
 			_, absorbed := v.Successor(m.sibling.Ref.ID)

@@ -102,7 +102,7 @@ func (u *update) take(now time.Time, p *page) {
 		u.confirmed.remember(confirmation{Ref: ref})
 	}
 	// Following comes first, since it may show that the trail's start has retired.
-	for u.follow(now, u.branches.advancing()) || u.acceptConfirmed(now) || u.useTrail(now, p) || u.acceptOtherSide(now) {
+	for u.follow(now, u.keyring.following()) || u.acceptConfirmed(now) || u.useTrail(now, p) || u.acceptOtherSide(now) {
 	}
 }
 

@@ -40,19 +40,6 @@ func (b *branches) makers(key *Key) (parents []Ref, whole bool) {
 	return parents, len(parents) == len(key.Origins)
 }
 
-// advancing returns the heads whose candidates may be accepted on their certificates alone.
-func (b *branches) advancing() (heads []*head) {
-	if !b.keyring.everywhere {
-		return b.keyring.following()
-	}
-	for _, c := range b.pool.links {
-		if h := b.keyring.heads.find(c.parent.Ref); h != nil && !c.accepted {
-			heads = append(heads, h)
-		}
-	}
-	return heads
-}
-
 // review compares candidates, parents first, with what is accepted now, which may be
 // more than when they came. It also returns a key whose line it can no longer trace.
 func (b *branches) review(links []*candidate, ends ...lead) (found conflict, untraced *lead) {

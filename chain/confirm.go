@@ -95,6 +95,24 @@ func (cs *confirmations) forgeable(now time.Time, key Trusted) bool {
 	})
 }
 
+// Unopposed returns a live candidate key if its whole branch is from live keys, and v has seen no rival of any link.
+// Former members may still have signed it, if v has missed the real successor of one of those keys.
+func (v *Verifier) Unopposed(now time.Time, ref Ref) (Trusted, bool) {
+	key, held := v.pool.keys[ref.ID]
+	if !held || key.Ref != ref || key.conflict.found() {
+		return Trusted{}, false
+	}
+	if !key.Live(v.network, now) || v.confirmed.forgeable(now, key.Trusted) {
+		return Trusted{}, false
+	}
+	links := v.pool.ancestry(key.Origins...)
+	forked := func(c *candidate) bool { return len(v.pool.from[c.Parent]) > 1 || v.archive.has(forkShelf, c.Parent) }
+	if found, _ := v.branches.review(links, key); found.found() || slices.ContainsFunc(links, forked) {
+		return Trusted{}, false
+	}
+	return key.Trusted, true
+}
+
 // seconded reports whether v holds a confirmation that is apart from one, which may be itself if it rests on no region.
 func (cs *confirmations) seconded(c confirmation) bool { return slices.ContainsFunc(cs.list, c.apart) }
 

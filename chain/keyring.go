@@ -19,8 +19,6 @@ type keyring struct {
 	home     address.Address
 	reach    Reach
 	followed []*head // nil when it must be worked out again
-
-	everywhere bool // see Verifier.FollowAll
 }
 
 // setHead puts a head at a prefix, or clears the prefix if h is nil.

@@ -48,6 +48,7 @@ func stories() []story {
 		{"a fake checkpoint", fakeCheckpoint},
 		{"a successor for an expired key that has no real one", noRealSuccessor},
 		{"a fork of a distant key that retired a minute ago", justRetired},
+		{"a fork of a followed key that has just expired", justExpired},
 		{"a trail confirms the rival of an accepted link", confirmedRival},
 		{"links that no key may sign", impossibleLinks},
 		{"a section is founded again", refounding},
@@ -420,6 +421,19 @@ func justRetired(s *stage) {
 	s.showMail("the real key", accepted, genuine)
 	s.showMail("the fake key", invalid, fake)
 	s.reported(old)
+}
+
+func justExpired(s *stage) {
+	old := s.At("000")
+	s.Now = old.Expiry(s.Network).Add(-time.Millisecond)
+	genuine := s.Change(old)
+	s.show("a link from a key that is still live", accepted, links(s.Last()))
+	s.showKey("the key that it makes", accepted, genuine)
+	s.Now = genuine.Expiry(s.Network)
+	attacker := s.Branch()
+	fake := attacker.Change(genuine)
+	s.refuse("a link from one that has just expired", missing, links(attacker.Last()))
+	s.showKey("the fake key", missing, fake)
 }
 
 // confirmedRival breaks the assumptions: live keys vouch for both sides.

@@ -127,6 +127,13 @@ func (s *siege) show(note string, proof *chain.Proof) error {
 	} else {
 		_, err = s.v.Add(s.Now, decoded)
 	}
+	unopposed := func(key chain.Trusted) bool {
+		_, ok := s.v.Unopposed(s.Now, key.Ref)
+		return ok
+	}
+	if key, found := s.v.Unproved(unopposed); found && s.anchor { // as if it had waited for a trail in vain
+		s.v.Inherit([]*chain.Key{key.Key})
+	}
 	next.Verdict = verdict(err)
 	for _, head := range s.v.Heads(address.Prefix{}) {
 		next.Heads = append(next.Heads, head.Ref.ID)

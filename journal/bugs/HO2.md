@@ -10,10 +10,10 @@ State: fixed.
 
 **Fix.** Nodes and both clients take a link so only from a key that they follow. Any other needs a trail or a checkpoint, and the real section's neighbours vouch for no false key. Links still ride with the mail. The leader that gets them routes one question for the trail, and passes both to its members.
 
-Anchors still follow every section. Each section now tells them of a new key at once, where they used to ask up to an hour later. To make anchors wait for trails too was tried: an anchor behind stopped sections then lost track of a healthy one (`TestOneOrderRescuesEverySection`).
+Anchors still followed every section, until [HO20](HO20.md). Each section told them of a new key at once, where they used to ask up to an hour later. To make anchors wait for trails too was tried: an anchor behind stopped sections then lost track of a healthy one (`TestOneOrderRescuesEverySection`).
 
 What is left is outside the first assumption, as it was in aae01a19. Until its key expires, such a quorum can sign receipts for whoever has not seen the successor. It can also mislead a follower that has been away ever since.
 
-**Test.** `TestASupersededKeyLeadsNobodyOntoAFalseBranch`. The lab's attacker has live keys again. `TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive`, `TestBadMembersCostOnlyTime`, the tests of package `chain` and the vectors demand what they did before b7f0f69e.
+**Test.** `TestASupersededKeyLeadsNobodyOntoAFalseBranch`. The lab's attacker has live keys again. `TestNoNodeTakesADistantLinkOnSight`, `TestBadMembersCostOnlyTime`, the tests of package `chain` and the vectors demand what they did before b7f0f69e.
 
 **Cost.** The first message after a distant section's handover waits for one routed round trip at each end that has news, and each member checks a trail of about 1.2 KB a hop. If an anchor leads, it has no trail to pass on, so each member asks for one. While no way between two sections has its quorums, neither learns the other's next key, so their mail waits even if they can reach each other.

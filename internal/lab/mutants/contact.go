@@ -42,9 +42,9 @@ func firstContact() []mutant {
 		"ask.Start = ask.Checkpoint && fr.mayStart(ask.Address)", "",
 		simulated("TestANewcomerIsSeated"), "it walked",
 	}, {
-		"base: a node that takes a distant link without a trail", "chain/branches.go",
-		"!b.keyring.everywhere", "false",
-		atlas("TestOnlyAnAnchor"), "on its certificate alone",
+		"base: a node that takes a distant link without a trail", "chain/add.go",
+		"for u.follow(now, u.keyring.following())", "for u.follow(now, u.keyring.heads.holders(address.Prefix{}.Overlaps))",
+		atlas("TestNoNodeTakesADistantLink"), "on its certificate alone",
 	}, {
 		"base: an anchor that lets distant keys lapse", "internal/protocol/trust/trust.go",
 		"\tt.Anchor.patrol()\n", "",

@@ -81,9 +81,6 @@ func Open(e *env.Env) (*Atlas, error) {
 	e.Counters.Rivals, a.refused = uint64(len(verifier.Rivals())), verifier.RivalRevisions()
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
 	a.evidence.open(e.Store)
-	if a.Anchor() {
-		a.FollowAll()
-	}
 	return a, nil
 }
 
@@ -269,6 +266,14 @@ func (a *Atlas) TakeOrdered(key *chain.Key) {
 	live := func(head chain.Trusted) bool { return a.Live(head.Key) }
 	if _, known := a.Lookup(key.ID(a.env.Net)); !known && !slices.ContainsFunc(a.Heads(key.Prefix), live) {
 		a.Inherit([]*chain.Key{key})
+		a.refresh()
+	}
+}
+
+// TakeUnopposed trusts a candidate key on its links alone, if it is Unopposed.
+func (a *Atlas) TakeUnopposed(ref chain.Ref) {
+	if key, ok := a.Unopposed(a.env.Now, ref); ok {
+		a.Inherit([]*chain.Key{key.Key})
 		a.refresh()
 	}
 }

@@ -66,21 +66,31 @@ func TestANodeWithoutAPlaceTakesNothingFromTheTableOfTheSectionThatItVisits(t *t
 	}
 }
 
-func TestOnlyAnAnchorFollowsADistantSectionAndOnlyWhileItsKeyIsLive(t *testing.T) {
+func TestNoNodeTakesADistantLinkOnSight(t *testing.T) {
 	b := fourSections()
 	later := b.Branch()
 	later.Advance(5 * time.Hour)
-	key, anchor := later.Renew(later.At("11")), b.Network.Latest().Anchors[0].Key
-	follows := func(self quorum.PublicKey, now time.Time) bool {
-		a := open(t, b, self, now)
+	key := later.Renew(later.At("11"))
+	for _, self := range []quorum.PublicKey{b.Network.Latest().Anchors[0].Key, {1}} {
+		a := open(t, b, self, later.Now)
+		if a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}}) || a.Counts(key.Ref) {
+			t.Error("a link was taken on its certificate alone")
+		}
+	}
+}
+
+func TestAnAnchorTakesAnUnopposedLinkJustWhileItsParentIsLive(t *testing.T) {
+	for left, want := range map[time.Duration]bool{time.Hour: true, time.Millisecond: true, 0: false} {
+		b := fourSections()
+		later := b.Branch()
+		later.Now = b.At("11").Expiry(b.Network).Add(-left)
+		key := later.Renew(later.At("11"))
+		a := open(t, b, b.Network.Latest().Anchors[0].Key, later.Now)
 		a.Learn(&chain.Proof{Links: []chain.Link{later.Last()}})
-		return a.Counts(key.Ref)
-	}
-	if !follows(anchor, later.Now) {
-		t.Error("the anchor does not follow")
-	}
-	if follows(quorum.PublicKey{1}, later.Now) || follows(anchor, later.Now.Add(time.Hour)) {
-		t.Error("a link was taken on its certificate alone")
+		a.TakeUnopposed(key.Ref)
+		if _, linked := a.Successor(later.Last().Parent); a.Counts(key.Ref) != want || linked != want {
+			t.Errorf("with %v left, the key counts: %v, and its link is kept: %v", left, a.Counts(key.Ref), linked)
+		}
 	}
 }
 

@@ -127,6 +127,12 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.Vouches.Vouched(from, m)
 	case *peer.AskAnchor:
 		n.trust.Anchor.AskAnchor(from, m)
+	case *peer.Announce:
+		if m.Held {
+			n.trust.Announcer.Held(from, m.Key)
+		} else {
+			n.trust.Anchor.Announced(from, m.Key)
+		}
 	case *peer.AnchorVote:
 		n.trust.Checkpoints.AnchorVote(from, m)
 		n.rescue.AnchorVote(from, m)

@@ -43,6 +43,8 @@ type network struct {
 	delayed []delayedFrame // the earliest first
 	// busy, if set, is the utilization that every machine keeps reporting.
 	busy load.Utilization
+	// untold are the anchors that were founded stale. They stay so, since no announcement of a key reaches them.
+	untold []quorum.PublicKey
 }
 
 type delayedFrame struct {
@@ -113,6 +115,11 @@ func (w *network) found(config genesis.Config) {
 		w.Fatal(err)
 	}
 	w.Network = w.genesis.Network
+	for _, n := range config.Nodes {
+		if n.Anchor && n.Stale {
+			w.untold = append(w.untold, n.Secret.Public())
+		}
+	}
 	for i, n := range w.nodes {
 		if err := core.Settle(w.Network, n.store, w.genesis.Settled(i)); err != nil {
 			w.Fatal(err)
@@ -153,12 +160,12 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 	}
 	for _, send := range effects.Sends {
 		data := send.Data
-		if w.pass != nil {
+		if w.pass != nil || slices.Contains(w.untold, send.To.Key) {
 			messages, err := peer.Decode(data)
 			if err != nil {
 				w.Fatalf("a machine sent a frame that nobody can read: %v", err)
 			}
-			data = peer.Encode(slices.DeleteFunc(messages, func(m peer.Message) bool { return !w.pass(n, send.To.Key, m) })...)
+			data = peer.Encode(slices.DeleteFunc(messages, func(m peer.Message) bool { return w.loses(n, send.To.Key, m) })...)
 		}
 		if len(data) > 0 {
 			w.launch(n, send.To.Key, data)
@@ -168,6 +175,11 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 		w.turn(n, core.Reached{Contact: contact})
 	}
 	return effects
+}
+
+func (w *network) loses(from *node, to quorum.PublicKey, m peer.Message) bool {
+	untold := is[*peer.Announce](m) && slices.Contains(w.untold, to)
+	return untold || w.pass != nil && !w.pass(from, to, m)
 }
 
 func (w *network) launch(from *node, to quorum.PublicKey, data []byte) {

@@ -140,9 +140,10 @@ func TestAPlantedTrailDoesNotStopReceipts(t *testing.T) {
 
 // renewedFarSection returns a small network whose last section has just renewed, with its key before that.
 func renewedFarSection(t *testing.T) (w *network, old chain.Ref) {
-	w = newAlteredNetwork(t, 2, func(config *genesis.Config) { // an anchor is told of every key
-		config.Nodes[0].Anchor, config.Nodes[3*seats].Anchor = false, true
-	})
+	w = newNetwork(t, 2)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { // so that the anchor is not told
+		return !is[*peer.Announce](m)
+	}
 	far := w.nodes[3*seats]
 	for old = w.status(far).Ref; w.status(far).Ref == old; {
 		w.run(10 * time.Second)

@@ -86,6 +86,8 @@ var kinds = []Message{
 	&Ordered{}, &Petition{}, &Stopping{},
 	// Mirrors of a sole anchor's log of stamps.
 	&LogSegment{}, &Mirrored{}, &MirrorChecked{},
+	// New keys, for the anchors.
+	&Announce{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -200,6 +200,19 @@ func (m *AskAnchor) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Bundle)
 }
 
+// Announce tells a distant anchor of a section's key. If Held is set, it is the anchor's answer, and its verdict
+// on the key is on its disk.
+type Announce struct {
+	Key  chain.Ref
+	Held bool
+}
+
+// Code implements the canonical encoding.
+func (m *Announce) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	c.Bool(&m.Held)
+}
+
 // AnchorVote answers an AskAnchor.
 type AnchorVote struct{ VouchVote }
 

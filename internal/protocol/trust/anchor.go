@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -12,14 +13,20 @@ import (
 // maxPatrol bounds the sections that an anchor polls in one tick. At the target size about 25 fall due in each.
 const maxPatrol = 64
 
+// trailSilences is for how many silences an anchor waits for a trail. That is 12 ticks, and 11 members announce a key
+// of 30 seats.
+const trailSilences = 4
+
 // Anchor is what a node does if it is one of the network's anchors.
 type Anchor struct {
 	view
 	fetcher *fetcher
+	// unconfirmed are the heads beyond which a key waits for its trail.
+	unconfirmed map[address.Prefix]bool
 }
 
-// patrol keeps an anchor's key of every section live. It can then take each link on its certificate,
-// and no vouch can mislead it. It looks at a random few of the keys that should have been renewed.
+// patrol keeps an anchor's key of every section live, so that no vouch can lead it onto a branch from an expired one.
+// It looks at a random few of the keys that should have been renewed.
 func (a *Anchor) patrol() {
 	if !a.atlas.Anchor() {
 		return
@@ -49,6 +56,41 @@ func (a *Anchor) AskAnchor(from quorum.PublicKey, m *peer.AskAnchor) {
 		if a.atlas.Counts(m.For) {
 			a.sign(from, m.For)
 		}
+	})
+}
+
+// Announced fetches a section's new key, and says when it has that. A key that has lapsed here is left to patrol.
+func (a *Anchor) Announced(from quorum.PublicKey, key chain.Ref) {
+	head := a.atlas.Head(key.Prefix.First())
+	if !a.atlas.Anchor() || !a.atlas.Live(head.Key) {
+		return
+	}
+	a.awaitTrail(head.Prefix, key)
+	a.fetcher.await(key, Nobody, func() {
+		a.env.Promise(chain.Contact{Key: from}, &peer.Announce{Key: key, Held: true})
+	})
+	// The way through the sections may be down, and then only the announcer has the links.
+	if f := a.fetcher.fetches[head.Prefix]; f != nil && (f.attempt > 0 || a.unconfirmed[head.Prefix]) {
+		a.env.Send(chain.Contact{Key: from}, a.fetcher.question(f, key.Prefix.First(), key.Prefix))
+	}
+}
+
+// awaitTrail takes a candidate key on its links alone, if neither a trail nor a rival comes in time. Otherwise an
+// anchor behind stopped sections would lose track of a healthy one. The time lets every announcing member of the real
+// section repeat itself. Only the latest revision's anchors are announced to, so any other waits for the trail.
+func (a *Anchor) awaitTrail(head address.Prefix, ref chain.Ref) {
+	if _, listed := a.env.Net.Latest().AnchorAt(a.env.Self.Key); !listed || a.unconfirmed[head] {
+		return
+	}
+	if _, ok := a.atlas.Unopposed(a.env.Now, ref); !ok {
+		return
+	}
+	params := &a.env.Net.Params
+	a.unconfirmed[head] = true
+	a.env.Set(new(env.Timer), min(trailSilences*params.Silence, (params.Lifetime-params.Renewal)/2), func() {
+		delete(a.unconfirmed, head)
+		a.atlas.TakeUnopposed(ref)
+		a.fetcher.resumeOvertaken()
 	})
 }
 

@@ -15,7 +15,7 @@
 //	forwarder, clockCheck            ask other sections, or the anchors, on another's behalf
 //	Table, Vouches, Anchor           sign for keys
 //	fetcher                          gets the keys that the node lacks
-//	Checkpoints, History, archive,
+//	Checkpoints, History, archive, Announcer,
 //	censusCache, Revisions, Forks    call no other part
 package trust
 
@@ -48,6 +48,7 @@ type Trust struct {
 	History     *History
 	Checkpoints *Checkpoints
 	Anchor      *Anchor
+	Announcer   *Announcer
 	Revisions   *Revisions
 	Forks       *Forks
 
@@ -68,6 +69,7 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 		view:        v,
 		History:     &History{view: v},
 		Checkpoints: &Checkpoints{view: v, checking: map[quorum.Hash]*checkpointing{}},
+		Announcer:   &Announcer{view: v},
 		Revisions:   &Revisions{view: v},
 		Forks:       &Forks{view: v, shown: map[address.Prefix]time.Time{}},
 		censuses:    &censusCache{view: v, listings: map[address.Prefix]listing{}},
@@ -76,7 +78,7 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 	}
 	unlisted := new(env.Waitlist)
 	t.fetcher = newFetcher(v, seeds, t.censuses, t.Checkpoints, unlisted)
-	t.Anchor = &Anchor{view: v, fetcher: t.fetcher}
+	t.Anchor = &Anchor{view: v, fetcher: t.fetcher, unconfirmed: map[address.Prefix]bool{}}
 	t.Vouches = &Vouches{view: v, fetcher: t.fetcher, vouching: map[quorum.Hash]*vouching{}}
 	t.Table = newTable(v, t.fetcher, t.archive, unlisted)
 	t.refresher = &refresher{view: v, fetcher: t.fetcher, table: t.Table, started: e.Now}
@@ -150,19 +152,6 @@ func (t *Trust) Changed() {
 	if own, serving := t.atlas.Serving(); serving && t.announced != own.Ref.ID {
 		t.announced = own.Ref.ID
 		t.toNeighbours(t.NewHello(false))
-		t.tellAnchors(own)
-	}
-}
-
-// tellAnchors has each distant anchor fetch the section's new key. An anchor takes links without a trail, so it must
-// have the real one before former members can show it another. Over a third of the members tell, and so an honest one.
-func (t *Trust) tellAnchors(own *atlas.Section) {
-	near := append([]atlas.Section{*own}, t.atlas.Neighbours()...)
-	for _, anchor := range t.env.Net.Latest().Contacts() {
-		hears := slices.ContainsFunc(near, func(section atlas.Section) bool { return section.Roster.Has(anchor.Key) })
-		if !hears && Rank(own.Roster, t.env.Self.Key, anchor.Key) < own.Roster.Witnesses() {
-			t.env.Send(anchor, t.NewHello(false))
-		}
 	}
 }
 
@@ -201,6 +190,7 @@ func (t *Trust) Tick() {
 	t.follow()
 	t.archive.planPruning()
 	t.Anchor.patrol()
+	t.Announcer.tick()
 	t.Checkpoints.provideForAnchor()
 	followed := t.atlas.Followed()
 	t.turn++
@@ -250,8 +240,6 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 				t.History.noteKeeper(from, m.Head)
 			}
 		})
-	} else if t.atlas.Anchor() && t.atlas.Live(t.atlas.Head(m.Head.Prefix.First()).Key) {
-		t.fetcher.await(m.Head, from, func() {})
 	}
 	t.Forks.offer(from, m.Forks)
 }
