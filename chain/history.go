@@ -146,7 +146,8 @@ func (v *Verifier) History(key Ref) []Step {
 
 // Backfill archives steps from History, each checked against a key that is
 // already accepted. If one is invalid it archives none. The other child of a
-// split may become a head. A step with an accepted rival is a confirmed fork.
+// split may become a head. A step with an accepted rival is a confirmed fork. That rival stays, unless it
+// led to a key which has been replaced.
 func (v *Verifier) Backfill(steps []Step) error {
 	fresh, err := v.checkSteps(steps)
 	if err != nil {
@@ -156,19 +157,35 @@ func (v *Verifier) Backfill(steps []Step) error {
 	for _, step := range fresh {
 		parent := v.network.named(&step.Parent)
 		successor, ok := v.Successor(parent.Ref.ID)
-		if !ok {
-			u.acceptLink(parent, &step.Link)
-		} else if successor.Digest(v.network) != step.Link.Digest(v.network) {
-			u.report(parent, successor, &step.Link)
-			u.refuse(conflict{forked: parent.Ref.ID})
-			break
+		if ok && successor.Digest(v.network) == step.Link.Digest(v.network) {
+			continue
 		}
+		if ok {
+			u.report(parent, successor, &step.Link)
+			if !v.leadsToReplacement(step) {
+				u.refuse(conflict{forked: parent.Ref.ID})
+				break
+			}
+			v.keyring.unlink(parent, successor)
+			v.prover.reset()
+			v.history.reset()
+		}
+		u.acceptLink(parent, &step.Link)
 	}
 	u.finish(time.Time{})
 	if u.fork != nil && u.fork.Confirmed {
 		return u.fork
 	}
 	return nil
+}
+
+// leadsToReplacement reports whether a step is the next that is missing behind a head which has replaced a rival.
+func (v *Verifier) leadsToReplacement(step *Step) bool {
+	return slices.ContainsFunc(v.Heads(step.Parent.Prefix), func(head Trusted) bool {
+		gap, _ := v.Gap(head.Ref)
+		key, found := v.Lookup(gap.ID)
+		return found && slices.Contains(key.Origins, step.Link.Digest(v.network)) && v.HasReplaced(head.Prefix)
+	})
 }
 
 // checkSteps returns copies of the steps that are new. A key fixes a statement

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // keyring holds the newest accepted key at each address, and says which keys count and which are followed.
@@ -123,6 +124,19 @@ func (k *keyring) loosen(ref Ref) {
 	if link, linked := k.archive.successor(ref.ID); !linked || link.Kind.Merges() {
 		k.archive.save(looseShelf, ref.ID, &ref)
 		k.loose = append(k.loose, ref)
+	}
+}
+
+// unlink drops a key's link, if it has one.
+func (k *keyring) unlink(key Trusted, link *Link) {
+	k.tie(key.Ref)
+	if link == nil {
+		return
+	}
+	k.archive.drop(linkShelf, key.Ref.ID)
+	k.archive.save(originShelf, link.Digest(k.network), new(quorum.Hash))
+	if link.Kind.Merges() {
+		k.archive.drop(halfShelf, key.Pledge)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -41,6 +42,11 @@ func (v *Verifier) Rivals() []Rival {
 	return rivals
 }
 
+// HasReplaced reports whether a key that overlaps a prefix has ever given way to its rival.
+func (v *Verifier) HasReplaced(p address.Prefix) bool {
+	return slices.ContainsFunc(v.Rivals(), func(r Rival) bool { return r.Replaced && r.Other.Prefix.Overlaps(p) })
+}
+
 // Branch returns the candidates that lead to a key, parents first.
 func (v *Verifier) Branch(end Ref) (links []Link) {
 	for _, c := range v.pool.ancestry(v.pool.origins(end)...) {
@@ -60,6 +66,19 @@ func (v *Verifier) Parting(links []Link) (*Fork, bool) {
 		}
 	}
 	return nil, false
+}
+
+// PartingOf is Parting for the History of a key that is not accepted. It looks only at the steps which that key fixes,
+// so the key is certainly on the other branch.
+func (v *Verifier) PartingOf(key *Key, steps []Step) (*Fork, bool) {
+	var links []Link
+	fixed := slices.Clone(key.Origins)
+	for _, step := range steps {
+		if slices.Contains(fixed, step.Link.Digest(v.network)) && step.Parent.ID(v.network) == step.Link.Parent {
+			links, fixed = append(links, step.Link), append(fixed, step.Parent.Origins...)
+		}
+	}
+	return v.Parting(links)
 }
 
 // Contests reports whether a key that is not accepted could count only by replacing some

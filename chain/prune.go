@@ -141,7 +141,7 @@ func (p *pruning) sweepKeys() (dropped []Trusted, unlinked bool) {
 		// A key that split from a kept one stays, as the end of what is held of that chain.
 		p.spare(key.Key)
 		if linked {
-			p.unlink(key, link)
+			p.keyring.unlink(key, link)
 			p.keyring.loosen(key.Ref)
 			unlinked = true
 		}
@@ -175,19 +175,7 @@ func (p *pruning) sweepOrigins() (done bool) {
 
 // forget drops a key, and its link if it has one.
 func (p *pruning) forget(key Trusted, link *Link) {
-	p.unlink(key, link)
+	p.keyring.unlink(key, link)
 	p.archive.drop(keyShelf, key.Ref.ID)
 	p.archive.drop(supersededShelf, key.Ref.ID)
-}
-
-// unlink drops a key's link, if it has one.
-func (p *pruning) unlink(key Trusted, link *Link) {
-	if p.keyring.tie(key.Ref); link == nil {
-		return
-	}
-	p.archive.drop(linkShelf, key.Ref.ID)
-	p.archive.save(originShelf, link.Digest(p.network), new(quorum.Hash))
-	if link.Kind.Merges() {
-		p.archive.drop(halfShelf, key.Pledge)
-	}
 }

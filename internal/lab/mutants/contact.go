@@ -95,7 +95,7 @@ func firstContact() []mutant {
 		simulated("TestFalseKeysAreReplaced"), "[1-9][0-9]* still are",
 	}, {
 		"base: an anchor that keeps an expired rival", "internal/protocol/atlas/base.go",
-		"if key.Prefix.Contains(a.home) {", "if a.Anchor() || key.Prefix.Contains(a.home) {",
+		"return a.Contests(key) &&", "return !a.Anchor() && a.Contests(key) &&",
 		simulated("TestAMisledAnchorIsHealed"), "the anchor still holds",
 	}, {
 		"base: a table that keeps an expired rival", "internal/protocol/table/walk.go",

@@ -24,7 +24,7 @@ func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
 		case a.Newcomer():
 			return a.Start(a.env.Now, a.home, proof)
 		case a.Contested(base):
-			return a.Start(a.env.Now, base.Prefix.First(), proof)
+			return a.Start(a.env.Now, a.Within(base.Prefix), proof)
 		}
 	}
 	proof.Bases = nil
@@ -34,13 +34,18 @@ func (a *Atlas) add(proof *chain.Proof) ([]chain.Trusted, error) {
 	return a.AddFrom(a.env.Cause.Peer, a.env.Now, proof)
 }
 
-// Contested reports whether another section's key is the rival of one that has expired here. No chain
+// Contested reports whether a key is the rival of one that has expired here. No chain
 // can then show which is the real one, so the node would take the anchors' word, and report it. So would an anchor, which nothing else could heal.
 func (a *Atlas) Contested(key chain.Ref) bool {
-	if key.Prefix.Contains(a.home) {
-		return false
+	return a.Contests(key) && !a.Live(a.Head(a.Within(key.Prefix)).Key)
+}
+
+// Within returns an address under a prefix: the node's own, if that is one.
+func (a *Atlas) Within(p address.Prefix) address.Address {
+	if p.Contains(a.home) {
+		return a.home
 	}
-	return a.Contests(key) && !a.Live(a.Head(key.Prefix.First()).Key)
+	return p.First()
 }
 
 // Near reports whether the archive can bring a verifier to a head with so many links.

@@ -154,6 +154,8 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.History.Take(m)
 	case *peer.Compact:
 		n.trust.Compact(m)
+	case *peer.Line:
+		n.trust.Forks.Line(from, m)
 	case *peer.Forked:
 		n.atlas.OfferFork(&m.Fork)
 	case *peer.Revised:

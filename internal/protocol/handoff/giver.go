@@ -118,7 +118,7 @@ func (g *Giver) creditors() (owed []creditor) {
 			_, taken := g.answers[head.Ref].agreed(head.Roster)
 			seated := g.atlas.Settled() && head.Ref == g.atlas.Own().Ref && head.Roster.Has(g.env.Self.Key)
 			done := met[head.Ref] || taken || seated
-			if !done && head.Generation > sat.Generation && g.hasFor(head, sat) {
+			if !done && head.Ref != sat && g.hasFor(head, sat) {
 				owed = append(owed, creditor{head, sat})
 			}
 			met[head.Ref] = true
@@ -175,6 +175,9 @@ func (g *Giver) Offer() (owing bool) {
 		})
 		if len(members) > 0 && !a.offers.Due(g.env.Now, g.env.Timeout(), tick) {
 			continue
+		}
+		if g.atlas.HasReplaced(head.Prefix) {
+			g.trust.Forks.ShowLine(members, head.sat) // or they would not take an offer under that key
 		}
 		if root, err := g.repair.Orphans.Owed(g.remainders[head.sat], head.Prefix); err == nil {
 			g.env.SendAll(members, &peer.Bequest{Sat: head.sat, Heir: head.Ref, Root: root})

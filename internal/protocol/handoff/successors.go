@@ -42,7 +42,7 @@ func (s *Successors) TookOver(key chain.Ref) bool {
 	link, linked := s.atlas.Successor(key.ID)
 	for _, head := range s.atlas.Heads(key.Prefix) {
 		child := linked && slices.Contains(head.Origins, link.Digest(s.env.Net))
-		if head.Generation <= key.Generation || (child && s.serving[head.Ref.ID].Len() < head.Roster.Quorum()) {
+		if head.Ref == key || (child && s.serving[head.Ref.ID].Len() < head.Roster.Quorum()) {
 			return false
 		}
 	}

@@ -118,7 +118,8 @@ func (p *preparer) sendReady(a *asker) {
 		ready.Silent = p.roster.Evictor.Assess()
 		p.roster.Candidates.Prune()
 		ready.Recent, ready.Commitment = p.roster.Candidates.Digests(), p.linker.commit()
-		if p.standing.RolledBack && len(ready.Recent) < peer.MaxRecent {
+		exposable := p.standing.RolledBack || !p.recovery.Counters.Outlived()
+		if exposable && len(ready.Recent) < peer.MaxRecent {
 			ready.Recent = append(ready.Recent, p.recovery.Counters.Incarnation())
 		}
 	}

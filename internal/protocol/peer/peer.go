@@ -88,6 +88,8 @@ var kinds = []Message{
 	&LogSegment{}, &Mirrored{}, &MirrorChecked{},
 	// New keys, for the anchors.
 	&Announce{},
+	// Members on rival keys.
+	&Line{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

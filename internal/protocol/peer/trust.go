@@ -279,6 +279,18 @@ type Branch struct{ Links []chain.Link }
 // Code implements the canonical encoding.
 func (m *Branch) Code(c *wire.Coder) { wire.List(c, &m.Links, MaxBranch) }
 
+// Line shows a node on another branch of a fork the latest steps that led to a key.
+type Line struct {
+	Key chain.Key
+	History
+}
+
+// Code implements the canonical encoding.
+func (m *Line) Code(c *wire.Coder) {
+	m.Key.Code(c)
+	m.History.Code(c)
+}
+
 // Revised passes on revisions of the network file, in order.
 type Revised struct{ Revisions []chain.Revision }
 

@@ -32,6 +32,7 @@ type Counters struct {
 	written   peer.Mark
 	synced    *peer.Mark   // the last that the node has sent to itself, for the probes, which wait for no sync
 	inherited int64        // the value that the disk had at the start
+	outlived  bool         // see Outlived
 	owed      []chain.Node // are to have a counter in this turn, though the node has no promise for them
 	peers     term.PerPeer[kept]
 }
@@ -82,8 +83,13 @@ func (c *Counters) advance(after int64) {
 	c.env.Store.Put(counterKey, wire.Encode(&c.written))
 }
 
-// Incarnation returns a value that nobody knew before this run. A member that was rolled back puts it in its Ready.
+// Incarnation returns a value that nobody knew before this run. A member that was or may have been rolled back puts it
+// in its Ready.
 func (c *Counters) Incarnation() quorum.Hash { return c.env.Net.Digest("run", new(c.tagged(0, c.run))) }
+
+// Outlived reports whether the section has decided on a key with the node's Incarnation. No earlier run can have signed
+// under that key or a later one, so proof of a rollback no longer matters.
+func (c *Counters) Outlived() bool { return c.outlived }
 
 // Owe names the nodes that are to have a counter at the end of this turn, besides those that get promises.
 func (c *Counters) Owe(nodes []chain.Node) { c.owed = slices.Clone(nodes) }
@@ -153,7 +159,7 @@ func (c *Counters) Of(node quorum.PublicKey) *peer.Mark {
 }
 
 // Check takes a counter that is said to be this node's, or nil, and reports whether it proves a rollback.
-// The node's own counter then moves beyond it. Proof counts however late it comes.
+// The node's own counter then moves beyond it. Proof counts until the earlier runs are Outlived.
 func (c *Counters) Check(shown *peer.Mark) (rolledBack bool) {
 	if shown == nil || shown.Run == c.run || shown.At <= c.inherited {
 		return false
@@ -163,5 +169,5 @@ func (c *Counters) Check(shown *peer.Mark) (rolledBack bool) {
 	}
 	c.inherited = shown.At
 	c.advance(shown.At)
-	return true
+	return !c.outlived
 }

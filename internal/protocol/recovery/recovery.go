@@ -24,6 +24,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
 	"github.com/lanternet/lanternet/internal/protocol/term"
+	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -43,6 +44,7 @@ type Recovery struct {
 
 	env        *env.Env
 	atlas      *atlas.Atlas
+	forks      *trust.Forks
 	standing   *term.Standing
 	term       *term.Term
 	attainment attainment
@@ -61,7 +63,7 @@ func New(p term.Parts, disk *Disk, counters *Counters, detector *health.Detector
 		},
 		Renewals: &Renewals{env: p.Env, term: p.Term, peers: term.PerPeer[granted]{}},
 
-		env: p.Env, atlas: p.Atlas, standing: p.Standing, term: p.Term,
+		env: p.Env, atlas: p.Atlas, forks: p.Trust.Forks, standing: p.Standing, term: p.Term,
 		attainment: attainment{minSeats: p.Env.Net.Params.MinSeats, generation: attained},
 	}
 }
@@ -180,9 +182,11 @@ func (r *Recovery) Proved(c *peer.Contents) bool {
 
 // Disown answers a survey for a seat of which the node's disk can know nothing, and reports whether it has.
 // Members there that were rolled back need the word of all the others. A node that has strayed to another section
-// has as little to tell them from there as it would have if it went back.
+// has as little to tell them from there as it would have if it went back. So has a node on another branch of a fork.
 func (r *Recovery) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
-	if s := r.standing; !s.Listed() || s.Roamed || compare.Key.Prefix.Contains(s.Address) {
+	s := r.standing
+	strayed := s.Listed() && !s.Roamed && !compare.Key.Prefix.Contains(s.Address)
+	if !strayed && !r.forks.Excludes(from, compare.Key) {
 		return false
 	}
 	away := peer.Condition{Unsure: true, Forgot: true, Away: true, Unchecked: true}

@@ -115,7 +115,11 @@ func (r *Rollback) PrepareToSeal() bool {
 // cannot keep the node out until it is evicted.
 func (r *Rollback) NoteDecision(readies []peer.Ready) {
 	ours := func(ready peer.Ready) bool { return slices.Contains(ready.Recent, r.counters.Incarnation()) }
-	if r.standing.RolledBack && slices.ContainsFunc(readies, ours) {
+	if !slices.ContainsFunc(readies, ours) {
+		return
+	}
+	r.counters.outlived = true
+	if r.standing.RolledBack {
 		r.disk.NoteNewest()
 	}
 }

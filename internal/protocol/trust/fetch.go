@@ -109,10 +109,7 @@ func (fr *fetcher) await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 		then()
 		return
 	}
-	place := ref.Prefix.First()
-	if ref.Prefix.Contains(fr.atlas.Home()) {
-		place = fr.atlas.Home()
-	}
+	place := fr.atlas.Within(ref.Prefix)
 	fr.need(want{place: place, scope: ref.Prefix, hint: hint}, func(*fetch) { fr.await(ref, hint, then) })
 }
 

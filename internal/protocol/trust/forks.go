@@ -21,6 +21,8 @@ type Forks struct {
 	view
 	offered time.Time                    // when a node that lacked evidence was last sent some
 	shown   map[address.Prefix]time.Time // when each section was last shown a rival of its key
+	// excluded has the key that each member has shown to be on another branch: see Excludes.
+	excluded map[quorum.PublicKey]chain.Ref
 }
 
 // showRivals shows each section the branches that have stepped over its keys. Whoever
@@ -55,6 +57,53 @@ func (f *Forks) Shown(arrival *relay.Arrival, m *peer.Branch) {
 		f.atlas.OfferFork(fork)
 	}
 	arrival.Answer(new(peer.Branch), nil)
+}
+
+// rivals reports whether a key of the node's section cannot be on the node's own line.
+func (f *Forks) rivals(key chain.Ref) bool {
+	own := f.atlas.Own()
+	return key.Prefix.Contains(f.atlas.Home()) && f.atlas.Contests(key) && f.Rooted(own.Ref)
+}
+
+// compare shows the node's line to a fellow that holds a rival key. Neither would fetch a key that is no later than its
+// own, so neither would otherwise see the fork.
+func (f *Forks) compare(fellow quorum.PublicKey, held chain.Ref) {
+	own := f.atlas.Own()
+	if held == own.Ref {
+		return
+	}
+	if node, ours := own.Find(fellow); ours && f.rivals(held) {
+		f.ShowLine([]chain.Node{node}, own.Ref)
+	}
+}
+
+// ShowLine sends some nodes the latest steps that led to a key.
+func (f *Forks) ShowLine(to []chain.Node, ref chain.Ref) {
+	if key, held := f.atlas.Lookup(ref.ID); held {
+		f.env.SendAll(to, &peer.Line{Key: *key.Key, History: peer.History{Steps: f.atlas.History(ref)}})
+	}
+}
+
+// Line makes evidence of such steps, if they part from the node's own.
+func (f *Forks) Line(from quorum.PublicKey, m *peer.Line) {
+	fork, parts := f.atlas.PartingOf(&m.Key, m.Steps)
+	if !parts {
+		return
+	}
+	f.atlas.OfferFork(fork)
+	f.env.Send(chain.Contact{Key: from}, &peer.Forked{Fork: *fork})
+	own := f.atlas.Own()
+	maps.DeleteFunc(f.excluded, func(member quorum.PublicKey, _ chain.Ref) bool { return !own.Roster.Has(member) })
+	if own.Roster.Has(from) && m.Key.Birth.Before(own.Expiry(f.env.Net)) && f.Rooted(own.Ref) {
+		f.excluded[from] = m.Key.Ref(f.env.Net)
+	}
+}
+
+// Excludes reports whether a member has shown that this node can never sign under a key. The key is on another branch,
+// and was made before the node's own expired, so no checkpoint can bring the node to it.
+func (f *Forks) Excludes(member quorum.PublicKey, key chain.Ref) bool {
+	shown, found := f.excluded[member]
+	return found && shown == key
 }
 
 // offer sends evidence to a node of this section that holds less, having been away. It does so once a minute at most.

@@ -71,7 +71,7 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 		Checkpoints: &Checkpoints{view: v, checking: map[quorum.Hash]*checkpointing{}},
 		Announcer:   &Announcer{view: v},
 		Revisions:   &Revisions{view: v},
-		Forks:       &Forks{view: v, shown: map[address.Prefix]time.Time{}},
+		Forks:       &Forks{view: v, shown: map[address.Prefix]time.Time{}, excluded: map[quorum.PublicKey]chain.Ref{}},
 		censuses:    &censusCache{view: v, listings: map[address.Prefix]listing{}},
 		archive:     &archive{view: v},
 		turn:        e.Rand.IntN(chain.MaxDepth),
@@ -242,6 +242,7 @@ func (t *Trust) Hello(from quorum.PublicKey, m *peer.Hello) {
 		})
 	}
 	t.Forks.offer(from, m.Forks)
+	t.Forks.compare(from, m.Head)
 }
 
 // distracts reports whether a section is distant, and only seems near to an anchor whose own key is long out of date.
@@ -258,6 +259,10 @@ func (t *Trust) Revive(id call.ID, request call.Revive) {
 	checked, err := t.env.Net.CheckCheckpoint(t.env.Now, request.Checkpoint)
 	if err != nil {
 		t.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
+		return
+	}
+	if key, own := request.Checkpoint.For, t.atlas.Own(); t.Forks.rivals(key) && t.atlas.Live(own.Key) {
+		t.env.Refuse(id, fmt.Errorf("%w: this node holds the live rival %v", mail.ErrConflict, own.Ref))
 		return
 	}
 	t.atlas.KeepCheckpoint(checked)
