@@ -68,6 +68,8 @@ type Atlas struct {
 	strays []chain.Rival
 	// refused are the rival revisions, which every greeting sums up.
 	refused []chain.Revision
+	// passedOn are the parents of the latest links that News has returned.
+	passedOn []quorum.Hash
 }
 
 // Open restores an atlas from the node's store.

@@ -15,6 +15,9 @@ import (
 // fetched, because many messages may be under way and each would bring a copy.
 const MaxPushed = 8
 
+// maxPassedOn links are remembered, since several messages may bring one before its trail comes.
+const maxPassedOn = 4 * MaxPushed
+
 // LinksSince returns the few links from one key of the node's section to a later one, for the section
 // at a far address. It returns none for a section that follows this one, and so has them sooner.
 func (a *Atlas) LinksSince(far address.Address, theirs, ours chain.Ref) []chain.Link {
@@ -48,16 +51,16 @@ func (a *Atlas) Arrived(links []chain.Link) []chain.Link {
 	return unseen
 }
 
-// News returns what the other members will need to accept a key, once the node has accepted it by some links that
+// News returns, once, what the other members will need to accept a key, once the node has accepted it by some links that
 // have arrived. It returns nil if there is nothing to pass on.
 func (a *Atlas) News(key chain.Ref, arrived []chain.Link) *chain.Proof {
 	// The links may hold much that was skipped, so the proof is made from the archive.
 	var links []chain.Link
 	accepted, _ := a.Sift(arrived)
 	for _, link := range accepted {
-		same := func(other chain.Link) bool { return other.Parent == link.Parent }
-		if own, ok := a.Successor(link.Parent); ok && !slices.ContainsFunc(links, same) && a.memberSince(link.Birth) {
+		if own, ok := a.Successor(link.Parent); ok && !slices.Contains(a.passedOn, link.Parent) && a.memberSince(link.Birth) {
 			links = append(links, *own)
+			a.passedOn = append(a.passedOn[max(0, len(a.passedOn)+1-maxPassedOn):], link.Parent)
 		}
 	}
 	if len(links) == 0 {
