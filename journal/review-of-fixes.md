@@ -6,8 +6,6 @@ Five independent tests tried to break the fixes on real processes, and read each
 
 | Commit | Test | What it no longer checks |
 |---|---|---|
-| 67e92001 | `TestAVerifierOfFilesFollowsNoLink`, deleted | Its rule, which still holds |
-| 67e92001 | The checks at a key's exact expiry, and `renewedFarSection` | Anchors. Nor are the anchors' cases back in `TestAForkedAskerInAnyOrder` and `oldquorums_test.go`. |
 | ef109e11 | The two former expected failures of [RV3](bugs/RV3.md) | That the rival gets no receipt. They demand that it is read. |
 | 0588b43b | The Go client's fake node | It no longer serves mail again that one device has acknowledged. |
 | e3f99774 | The stored receipt of aae01a19 | It is unstamped, and now verifies only after `stamp`: see [HO1](bugs/HO1.md). |

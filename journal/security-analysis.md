@@ -128,14 +128,14 @@ chain. So does any client whose own key has expired, though honest nodes send it
 in a network of their own making, and need no old quorum. In return, first contact costs the same at any age.
 
 - A client with a live key of its own section never takes a start. Nor does a node that its own newest key lists, however old that is: it walks from that key to the checkpoint.
-- Any node, an anchor included, takes a start for another section if its own key there has expired and the checkpoint names a rival of it. It reports the replacement,
+- Any node, an anchor included, takes a start for any section if its key there has expired and the checkpoint names a rival of it. It reports the replacement,
   and its section's table follows once a quorum has done the same. Hostile anchors can make up such a rival, but not unreported, and never of a live key.
 - The Go client's `Config.Walk` refuses all bases, as `lanternet chain` does.
 - A receipt file starts at the key that signed it, so most of the anchors together can forge one. The chain before that key would add nothing, since an attacker is assumed to hold every expired key.
 - While the anchors are down, a node serves the last checkpoint that it has, with the links since, for as long as that key is live. That serves new nodes, and clients that return. A client with no state waits, since the anchors must confirm its clock.
 
 **An anchor signs only for keys that it has checked itself.** It takes nothing from its section's table, and no key without its chain but the rival of an expired one, or one in a [rescue order](#rescues). It polls each section whose key is
-overdue for renewal, and so takes every link while its parent is live. So no vouch can mislead it unless it has been cut off from a section for longer
+overdue for renewal, and so takes every link while its parent is live, [with a trail if it can](bugs/HO20.md). So no expired key can mislead it unless it has been cut off from a section for longer
 than `lifetime` less `renewal`. After that it needs [two trails](#two-trails), like any node. An anchor that is misled then is healed once the false key has expired: by the other anchors' checkpoint, or if they are too few by [an operator's](../docs/operating.md#choosing-a-branch) (`TestAMisledAnchorIsHealedByACheckpoint`).
 But it follows the false key for as long as its holders renew that, with no further vouch. Its operator must then give it a fresh archive.
 

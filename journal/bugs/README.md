@@ -11,9 +11,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [LO27](LO27.md): If a restore forks a key, and `checkpoint` chooses a branch, members on the other branch never come over. Mail with receipts that only they hold is never read. (`TestOpenBugs/LO27`)
-- [HO13](HO13.md): If a restore forks a key, and members hold rival keys of one generation, the section stops and nobody reports the fork. Neither `rescue` nor `checkpoint` revives it. (`TestOpenBugs/HO13`)
-- [HO20](HO20.md): A quorum of a superseded, unexpired key can lead onto a false branch an anchor that was down for that handover, or a former anchor that has kept its key. The fork is reported. (`TestAnAnchorThatMissedAHandoverTakesNoFalseLink`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
 - [KN5](KN5.md): Accepted mail stays in a section that has lost its quorum, if its certificate is two keys old or its recipient is there too. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`)
 - [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)

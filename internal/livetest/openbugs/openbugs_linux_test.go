@@ -38,9 +38,9 @@ func fixed(id string) script { return script{bugID: id} }
 
 // The slowest come first.
 var scripts = []script{
-	{bugID: "HO13", symptom: `none reports a fork|neither checkpoint nor rescue`},
+	fixed("HO13"),
 	{bugID: "HG41", symptom: `two orders leave the section stopped`},
-	{bugID: "LO27", symptom: `Bob reads 1 of 2 messages`},
+	fixed("LO27"),
 	{bugID: "WA42", symptom: `has missed nothing is told that it has`},
 	fixed("LO41"),
 	fixed("LO51"),

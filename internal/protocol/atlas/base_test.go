@@ -205,3 +205,17 @@ func TestANewMemberPassesOnNoLinkFromBeforeItHadItsSeat(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatTwoMessagesBringIsPassedOnOnce(t *testing.T) {
+	b := fourSections()
+	later := b.Branch()
+	later.Advance(time.Minute)
+	key := later.Renew(later.Renew(later.At("11")))
+	links := later.Links[len(later.Links)-2:]
+	a := open(t, b, b.At("00").Roster[0], later.Now)
+	first, second := a.Arrived(links[1:]), a.Arrived(links)
+	a.Learn(&chain.Proof{Trail: later.Trail(home, key.Ref)})
+	if a.News(key.Ref, second) == nil || a.News(key.Ref, first) != nil {
+		t.Error("the links are not passed on exactly once")
+	}
+}

@@ -86,7 +86,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		b.useful += cause.Bytes
 	}
 	switch m.(type) {
-	case *peer.Ask, *peer.AskHistory, *peer.Moved:
+	case *peer.Ask, *peer.AskHistory, *peer.Moved, *peer.Line:
 		b.work += questionWork + reading
 	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged, *peer.Mirrored:
 		b.work += sealWork
@@ -102,7 +102,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		if m.Forward {
 			b.work += packetWork
 		}
-	case *peer.AskAnchor, *peer.Revised:
+	case *peer.AskAnchor, *peer.Announce, *peer.Revised:
 		b.work += questionWork
 	case *peer.Apply:
 		b.work += dialWork

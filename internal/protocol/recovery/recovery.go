@@ -185,8 +185,8 @@ func (r *Recovery) Proved(c *peer.Contents) bool {
 // has as little to tell them from there as it would have if it went back. So has a node on another branch of a fork.
 func (r *Recovery) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
 	s := r.standing
-	strayed := s.Listed() && !s.Roamed && !compare.Key.Prefix.Contains(s.Address)
-	if !strayed && !r.forks.Excludes(from, compare.Key) {
+	mayKnow := !s.Listed() || s.Roamed || compare.Key.Prefix.Contains(s.Address)
+	if mayKnow && !r.forks.Excludes(from, compare.Key) {
 		return false
 	}
 	away := peer.Condition{Unsure: true, Forgot: true, Away: true, Unchecked: true}
