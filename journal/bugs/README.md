@@ -38,7 +38,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A section stops, or refuses new mail
 
-- [HG6](HG6.md): Behind TCP relays, such as tunnels and sidecars, nodes keep connections that have gone silent, so a section can stay without a quorum though new connections work. (`TestOpenBugs/HG6`)
 - [HG5](HG5.md): If a real disk fills before the `disk` setting does, it can stay full after the mail is read, and the section takes no mail until those members restart. (`TestOpenBugs/HG5`)
 - [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [HG11](HG11.md): If a section renews its key while it is cut off, and then loses its quorum, its accepted mail waits for a rescue. (`TestOpenBugs/HG11`)
@@ -74,7 +73,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [HG33](HG33.md): While one anchor is down and another waits after a restart, applicants use up their address's slots, and then cannot join for a week. (`TestOpenBugs/HG33`)
 - [HG40](HG40.md): A node that is restored from `node.key` alone, at a new address, usually loses its seat and its ticket, and is out for four hours. (`TestOpenBugs/HG40`)
-- [HG18](HG18.md): If every node has a new address, `--seed` reunites them only by chance, after minutes. (`TestOpenBugs/HG18`)
 - [KN14](KN14.md): A handover never ends while the syncs of over a third take a minute. `leave` and rejoining can wait for ever, and a gateway can take twice its memory limit. (`TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute`)
 
 ## Collapse under overload
@@ -113,7 +111,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lesser ones
 
-- [WA25](WA25.md): After members whose disks were full restart with room, the others say for a minute that they are not ready. Mail flows meanwhile. (`TestOpenBugs/WA25`)
 - [DK7](DK7.md): If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone. (`TestAnchorsThatAllRestartSignNoSlotTwice`)
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client or `lanternet doctor` to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)

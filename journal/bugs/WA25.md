@@ -1,13 +1,17 @@
-# WA25. Healthy members say that they are not ready for a minute after full ones restart with room
+# WA25. Healthy members said that they were not ready for a minute after full ones restarted with room
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of disk faults, on real processes, in 4 of 4 runs.
 
 **How it showed.** Two of four disks filled. Their nodes were stopped, given room and started. The other two answered 503 for about a minute, though mail flowed.
 
-**Cause.** This is from reading the code. `Closing.Tick` announces the end of a shortage only if the same process announced its start.
+**Cause.** `Closing.Tick` announces the end of a shortage only if the same process announced its start.
 
-**Fix.** None has been tried. One idea: announce it after each start too, or forget a member's word when its connection is replaced.
+**Fix.** A restarted member asks the others for their states. They then forget what it had said of its room before that start.
 
-**Test.** `TestOpenBugs/WA25` is expected to fail. `make open-bugs ONLY=WA25` runs [its script](../../internal/livetest/openbugs/scripts/wa25.py).
+**Test.** `TestARestartEndsOnlyTheRefusalsFromBeforeIt` and `TestOpenBugs/WA25`.
+
+**Cost.** None. If the one frame that ends a running member's refusal is lost, the old word still stands for a minute.
+
+**Tries that failed.** Repeating the end for a minute after each refusal and each start. Idle nodes then sent more frames than their test allows.

@@ -42,6 +42,9 @@ type conn struct {
 	header  [headerBytes]byte
 	transit transit // belongs to the reader
 
+	unanswered wait // since a write after which nothing has come
+	owing      wait // since a read after which nothing has been written
+
 	framesIn  atomic.Uint32
 	framesOut uint32 // belongs to the transport's lock
 
@@ -78,6 +81,11 @@ func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver fun
 			continue
 		}
 		stamped = false
+		c.unanswered.end()
+		if header == keepalive.flag {
+			continue
+		}
+		c.owing.begin()
 		size := header &^ goodbyeFlag
 		if size > core.MaxFrame {
 			return fmt.Errorf("a frame of %d bytes is too large", size)
@@ -100,7 +108,7 @@ func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver fun
 // readFrame allocates at most twice what has really arrived.
 func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 	frame := make([]byte, min(size, smallFrame))
-	_, err := io.ReadFull(c.tls, frame)
+	_, err := io.ReadFull(frameBytes{c}, frame)
 	for err == nil && len(frame) < size {
 		have := len(frame)
 		more := min(have, size-have)
@@ -110,7 +118,7 @@ func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 		grown := make([]byte, have+more)
 		copy(grown, frame)
 		frame = grown
-		_, err = io.ReadFull(c.tls, frame[have:])
+		_, err = io.ReadFull(frameBytes{c}, frame[have:])
 	}
 	if size > smallFrame {
 		arriving.arrived(c)
@@ -121,7 +129,6 @@ func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 // encrypt passes frames through TLS into the socket, and flushes only when a chunk is full.
 // So it cannot block on less than a chunk.
 func (c *conn) encrypt(items []item) error {
-	c.touch()
 	buf := scratch.Get().(*[]byte)
 	defer release(buf)
 	if len(items) > 0 {

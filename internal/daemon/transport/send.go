@@ -27,7 +27,7 @@ type peer struct {
 	retryAt time.Time
 }
 
-// item is a frame or a goodbye.
+// item is a frame, a goodbye or a keepalive.
 type item struct {
 	data []byte
 	flag uint32 // of its header
@@ -80,7 +80,10 @@ func (t *Transport) pump(p *peer) {
 		p.queue, p.waiting, p.writing = nil, 0, size
 		if frames[0].flag != goodbyeFlag { // which is always written alone
 			c.used, c.framesOut = t.sent.Load()+1, c.framesOut+uint32(len(frames))
+			c.touch()
+			c.unanswered.begin()
 		}
+		c.owing.end()
 		t.mu.Unlock()
 		if headerBytes+size > chunkBytes { // with its timestamp
 			go t.finish(p, c, frames)

@@ -3,7 +3,7 @@
 // Each side proves its node key in the handshake, and its certificate names
 // its wire version and network. After that a frame is a four-byte big-endian
 // length and as many bytes. A pair of nodes shares one connection, made when
-// either first has something to say, and nothing is sent to keep it alive.
+// either first has something to say, and an idle one is silent: see keepalive.go.
 // Only so many are kept: see strangers.go.
 //
 // Delivery is best effort. No peer can make Send wait, or make the transport
@@ -59,6 +59,7 @@ type limits struct {
 	moreInbound                int // in an anchor
 	// A connection is closed after idleSweeps sweeps without traffic.
 	sweep time.Duration
+	tick  time.Duration // see keepalive.go
 	// See core.Strangers.
 	strangers, near int
 	strangerIdle    time.Duration
@@ -68,7 +69,7 @@ func defaultLimits() limits {
 	return limits{
 		queueFloor: core.QueueFloor, queuePeer: core.QueuePeer, queueAll: core.QueueAll,
 		arriving: 2 * core.MaxFrame, patience: 2 * time.Second,
-		inbound: 1024, handshakes: 256, dials: 1024,
+		inbound: 1024, handshakes: 256, dials: 1024, tick: 2500 * time.Millisecond,
 		sweep: time.Minute, strangers: core.Strangers, near: core.Near, strangerIdle: core.StrangerIdle,
 	}
 }
@@ -141,6 +142,7 @@ func start(identity *Identity, listener net.Listener, receiver Receiver, log *sl
 	t.ctx, t.stop = ctx, func() { cancel(); _ = listener.Close() }
 	go t.accept(listener)
 	go t.sweep()
+	go t.watch()
 	return t
 }
 

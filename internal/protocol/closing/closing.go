@@ -107,6 +107,13 @@ func (c *Closing) Short(from quorum.PublicKey, m *peer.Short) {
 	}
 }
 
+// Compare forgets what a member said of its room before it restarted, since its new process does not withdraw that.
+func (c *Closing) Compare(from quorum.PublicKey, m *peer.Compare) {
+	if m.Back && c.Env.Now.Sub(c.Space.Shortages[from].At) > m.Waited {
+		delete(c.Space.Shortages, from)
+	}
+}
+
 // Changed resumes the work after a change of the section's key, or of what there is to do.
 func (c *Closing) Changed() {
 	if t := c.serving(); t != nil {

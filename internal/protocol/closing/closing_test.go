@@ -92,3 +92,16 @@ func TestAMemberTellsOfItsShortageAndOnceOfItsEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartEndsOnlyTheRefusalsFromBeforeIt(t *testing.T) {
+	for question, refuses := range map[peer.Compare]bool{
+		{}: true, {Back: true}: false, {Back: true, Waited: time.Minute}: true,
+	} {
+		s := newSource(t, 1)
+		s.short(3)
+		s.closing.Compare(s.section[1].Key, &question)
+		if refusal := s.closing.Room().Refusal; (refusal != "") != refuses {
+			t.Errorf("after %+v the refusal is %q", question, refusal)
+		}
+	}
+}

@@ -85,6 +85,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.leaders.Barred(from, m)
 
 	case *peer.Compare:
+		n.path.closing.Compare(from, m)
 		if !n.membership.Recovery.Disown(from, m) {
 			n.repair.Compare(from, m)
 		}

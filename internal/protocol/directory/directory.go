@@ -86,6 +86,12 @@ func (d *Directory) Resolve(to chain.Contact) chain.Contact {
 	if m := d.of(to.Key); m != nil && m.Listed.Endpoint == to.Endpoint {
 		return m.Contact()
 	}
+	// A seed may have moved together with this node. At other times the operator's setting may be older than the census.
+	if d.answered != nil {
+		if i := slices.IndexFunc(d.seeds, func(seed chain.Contact) bool { return seed.Key == to.Key }); i >= 0 {
+			to.Endpoint = d.seeds[i].Endpoint
+		}
+	}
 	return to
 }
 
