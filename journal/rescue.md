@@ -58,6 +58,33 @@ The command also named only the quorum of the survivors as the risk, 11 of 16, t
 
 A later review forked a key twice, though the operators' word was true ([RS1](bugs/RS1.md), [RS2](bugs/RS2.md)). Both times an order that was drafted while the key was live was used after it had expired. The word covers only the time of the drafting.
 
+## Anchors that return
+
+Two of four anchors that were off for a night never came back ([HG1](bugs/HG1.md)), and a long partition could not be healed ([HG2](bugs/HG2.md), [HG3](bugs/HG3.md)). An anchor with only expired keys needs a checkpoint, and too few were left to sign one.
+
+| Option | Outcome |
+|---|---|
+| The anchor believes the two that stayed | Not safe. Two of four may be hostile, and an expired key's secrets are anyone's. They can show a false branch that looks just like the real one, and the returned anchor would be its third signer. |
+| It also asks its former fellows | They are the holders of that expired key. |
+| Sections keep a checkpoint ready | Chosen for lost stores. It cannot cover an absence: whatever the anchor signed before it left has expired. |
+| Three operators sign one draft, kept while its key lives | That leaves five hours for three people. |
+| **Each anchor takes a live key on its own operator's signature** | Chosen for absences. |
+
+An operator holds the anchor's key, and could sign any checkpoint with it. So this gives nobody more power, and a checkpoint still rests on three anchors. An anchor that has been told follows the section from then on, so the next operator can come days later. Once three hold a key, the fourth catches up by itself.
+A deceived operator now misleads one anchor, where it took three operators to mislead all four.
+
+The survey doubts a link from an expired key unless most of that key's members have passed it. After weeks the only one that still answers may be the returned anchor. So the doubt is dropped if the anchors that stayed hold the key, or a neighbour has accepted it.
+
+## Slow operators
+
+An order now counts for a day. Two days were considered, but the wait for lost members runs from the drafting, and would be over before the refounding.
+
+With nine hours between operators, the successor that an order named had expired before the third signature. The anchors confirmed it, and refused its successor, since it had been unexpired at the drafting ([RS2](bugs/RS2.md)). Every later order ended in the same way.
+But a key that was agreed after its parent's expiry counts only by a checkpoint. If an anchor has run since the drafting, and first votes for that key when it has expired too, then that anchor has never helped to make it live. It then signs for one successor. Any two checkpoints share an anchor.
+This does not see a `lanternet checkpoint` for the same key, signed by hand while the anchors were cut off. Do not use both commands on one section in one day.
+
+`TestOperatorsFollowTheManual` sweeps eight faults and five placings of the anchors, on four sections under load.
+
 ## Planned restarts
 
 SIGTERM waits for a turn only while more members are silent than a restart can spare, four of 25. Turns at every stop would make the shutdown of a whole network take minutes.

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +33,10 @@ signs with the anchor's key.
 If several anchors must sign, take --file to the next anchor's machine, and run the
 same command there. Each run surveys the network for itself. The run that completes
 the order hands it out, and the sections recover by themselves. An order counts for
-twice a key's lifetime from its drafting.
+four key lifetimes from its drafting, which is a day by default.
+
+An anchor that has lost track of a section needs no file and no other signature. It
+trusts that section's key as soon as its own operator has run this.
 
 Sign only if you know that the absent members have stopped, and are not just
 cut off from you. If you are wrong, a section's key may fork, and mail with receipts
@@ -60,8 +65,9 @@ type rescueResult struct {
 	Until   time.Time    `json:"until,omitzero"`
 	Missing int          `json:"signatures_missing,omitempty"`
 	Taken   int          `json:"taken_by,omitempty"`
+	Unaware []string     `json:"anchors_behind,omitempty"`
 
-	finding *survey.Finding // nil if no order can help
+	finding *survey.Finding // nil if no signature from here can help
 	draft   *survey.Draft   // nil unless it has been signed
 	refusal error
 }
@@ -103,14 +109,15 @@ func (r *rescueRun) run(ctx context.Context) (err error) {
 		return fail(exitUnreachable, fmt.Errorf("%s: %w", r.url, err), "start your anchor, and name it with --node")
 	}
 	results := r.diagnose(ctx, taken)
-	if len(results) == 0 {
-		return ctx.Err()
+	if err := ctx.Err(); err != nil {
+		return err
 	}
 	curable := slices.DeleteFunc(slices.Clone(results), func(result *rescueResult) bool { return result.finding == nil })
 	if !r.dryRun && len(curable) > 0 {
 		if err := r.sign(curable); err != nil {
 			return err
 		}
+		r.instruct(ctx, taken, curable)
 		r.deliver(ctx, taken, curable)
 	}
 	for _, result := range results {
@@ -118,7 +125,7 @@ func (r *rescueRun) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return r.verdict(results)
+	return cmp.Or(r.verdict(results), r.checkAnchors(taken))
 }
 
 // diagnose shows the operator each stopped section.
@@ -131,7 +138,11 @@ func (r *rescueRun) diagnose(ctx context.Context, taken *survey.Survey) (results
 		}
 		result.Why, result.Cure, result.Risk = f.Explain(r.network, now)
 		r.progress("section %s, key %s: %s\n  cure: %s", result.Section, result.Key, result.Why, result.Cure)
-		if f.Rescuable() {
+		if f.Cause == survey.Untrusted {
+			result.Unaware, result.Missing = taken.Unaware(f.Ref)
+		}
+		othersOnly := f.Cause == survey.Untrusted && !f.Behind && len(r.keys) == 0
+		if f.Rescuable() && !othersOnly {
 			result.finding = f
 			r.progress("  risk: %s", result.Risk)
 		}
@@ -153,23 +164,32 @@ func (r *rescueRun) sign(results []*rescueResult) error {
 		return fail(exitUsage, fmt.Errorf("%s: %w", r.file, err), "copy it again, or name a new file with --file")
 	}
 	var drafts []*survey.Draft
+	var signable []*checkpoint.Draft
 	for _, result := range results {
 		former := earlier[result.finding.Ref]
+		delete(earlier, result.finding.Ref)
+		if result.Cause == survey.Untrusted {
+			result.draft = result.finding.Draft(r.network, r.surveyed, nil)
+			signable = append(signable, &result.draft.Draft)
+			continue
+		}
 		result.draft = result.finding.Draft(r.network, r.surveyed, former)
 		if former != nil && former != result.draft {
 			r.progress("section %s is no longer as %s says, so its entry needs new signatures", result.Section, r.file)
 		}
-		drafts = append(drafts, result.draft)
+		drafts, signable = append(drafts, result.draft), append(signable, &result.draft.Draft)
+	}
+	// This operator's line may be at fault, so the next one is shown the drafts that are not signed here too.
+	for _, key := range slices.SortedFunc(maps.Keys(earlier), func(a, b chain.Ref) int { return a.Prefix.Compare(b.Prefix) }) {
+		if r.surveyed.Before(earlier[key].Until(r.network)) {
+			drafts = append(drafts, earlier[key])
+		}
 	}
 	const question = "Sign only if you know that the absent members have stopped, and are not just cut off. Sign?"
 	if err := r.agree(r.yes, question); err != nil {
 		return err
 	}
-	var signable []*checkpoint.Draft
-	for _, draft := range drafts {
-		signable = append(signable, &draft.Draft)
-	}
-	if err := signAsAnchors(r.network, r.dir, r.keys, signable); err != nil {
+	if err := signAsAnchors(r.network, r.dir, r.keys, signable); err != nil || len(drafts) == 0 {
 		return err
 	}
 	if text, err = survey.File(r.network, drafts); err != nil {
@@ -178,13 +198,36 @@ func (r *rescueRun) sign(results []*rescueResult) error {
 	return node.ReplaceFile(r.file, text)
 }
 
+// instruct has the anchors whose keys are here trust the sections of which they have lost track.
+func (r *rescueRun) instruct(ctx context.Context, taken *survey.Survey, results []*rescueResult) {
+	var entries []order.Entry
+	var untrusted []*rescueResult
+	for _, result := range results {
+		if result.Cause == survey.Untrusted {
+			entry, _ := result.draft.Entry(r.network)
+			entries, untrusted = append(entries, entry), append(untrusted, result)
+		}
+	}
+	refusal := taken.Instruct(ctx, entries)
+	for _, result := range untrusted {
+		result.Unaware, result.Missing = taken.Unaware(result.finding.Ref)
+		result.refusal = refusal
+		if result.Missing == 0 && refusal == nil {
+			result.Taken = taken.Anchors() - len(result.Unaware)
+		}
+	}
+}
+
 // deliver hands out the entries that have enough signatures.
 func (r *rescueRun) deliver(ctx context.Context, taken *survey.Survey, results []*rescueResult) {
 	var entries []order.Entry
 	var signed []*rescueResult
 	for _, result := range results {
+		if result.Cause == survey.Untrusted {
+			continue
+		}
 		entry, missing := result.draft.Entry(r.network)
-		result.Until, result.Missing = entry.Until(r.network), missing
+		result.Until, result.Missing = result.draft.Until(r.network), missing
 		if missing == 0 {
 			entries, signed = append(entries, entry), append(signed, result)
 		}
@@ -197,6 +240,12 @@ func (r *rescueRun) deliver(ctx context.Context, taken *survey.Survey, results [
 func (r *rescueResult) write(w io.Writer) {
 	until := r.Until.Format(time.RFC3339)
 	switch {
+	case r.Cause == survey.Untrusted && r.refusal != nil:
+		fmt.Fprintf(w, "section %s: your anchor did not take its key: %q\n", r.Section, r.refusal)
+	case r.Cause == survey.Untrusted && r.Missing > 0:
+		fmt.Fprintf(w, "section %s: untrusted, and needs %s\n", r.Section, count(r.Missing, "more anchor"))
+	case r.Cause == survey.Untrusted && r.Taken > 0:
+		fmt.Fprintf(w, "section %s: order taken by %s\n", r.Section, count(r.Taken, "anchor"))
 	case r.draft == nil:
 		fmt.Fprintf(w, "section %s: %s\n", r.Section, r.Cause)
 	case r.Missing > 0:
@@ -209,16 +258,35 @@ func (r *rescueResult) write(w io.Writer) {
 	}
 }
 
+// checkAnchors fails if too few anchors answer to carry an order out, or to say which keys they lack.
+func (r *rescueRun) checkAnchors(taken *survey.Survey) error {
+	terms := r.network.Latest()
+	if taken.Anchors() >= terms.Threshold {
+		return nil
+	}
+	return fail(exitUnhealthy, fmt.Errorf("only %d of %d anchors answer, and it takes %d to confirm a key",
+		taken.Anchors(), len(terms.Anchors), terms.Threshold), "start the other anchors")
+}
+
 // verdict fails unless every stopped section has its order.
 func (r *rescueRun) verdict(results []*rescueResult) error {
 	left := slices.DeleteFunc(results, func(result *rescueResult) bool { return result.Taken > 0 })
+	var unaware []string
+	for _, result := range left {
+		unaware = append(unaware, result.Unaware...)
+	}
+	slices.Sort(unaware)
+	gathers := func(result *rescueResult) bool { return result.Missing > 0 && result.Cause != survey.Untrusted }
 	switch {
 	case len(left) == 0:
 		return nil
-	case slices.ContainsFunc(left, func(result *rescueResult) bool { return result.Missing > 0 }):
+	case slices.ContainsFunc(left, gathers):
 		return fail(exitUnhealthy, errors.New("more anchors must sign"),
 			"take %s to another anchor's machine, and run this command there", r.file)
-	case r.dryRun:
+	case len(unaware) > 0:
+		return fail(exitUnhealthy, fmt.Errorf("%s stopped", count(len(left), "section")),
+			"run `lanternet rescue` at the anchors that are behind: %s", strings.Join(slices.Compact(unaware), ", "))
+	case r.dryRun && slices.ContainsFunc(left, func(result *rescueResult) bool { return result.finding != nil }):
 		return fail(exitUnhealthy, fmt.Errorf("%s stopped", count(len(left), "section")),
 			"unless an order is under way, run it without --dry-run")
 	}

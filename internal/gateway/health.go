@@ -53,6 +53,9 @@ func (g *Gateway) checkReady() error {
 	if g.keyLog.isFull() {
 		return errLogFull
 	}
+	if why := g.keyLog.unreadable.Load(); why != nil {
+		return *why
+	}
 	ctx, cancel := context.WithTimeout(g.keeping, readyTime)
 	defer cancel()
 	switch count, err := g.client.Headcount(ctx, g.Identity().Address()); {

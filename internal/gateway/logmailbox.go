@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
@@ -29,6 +30,7 @@ const (
 var (
 	errLogFull = errors.New("the network has no room for more of the gateway's keys; " +
 		"delete those that you are done with, or else start the gateway with a higher --key-log")
+	errLogUnread  = errors.New("the gateway cannot read its keys, and sends nothing until it has")
 	errNotWritten = errors.New("the pages may not have been written")
 )
 
@@ -51,7 +53,8 @@ type (
 	}
 )
 
-// logMailbox carries a log's pages between a keySet and the network. One goroutine uses it, and any may call isFull.
+// logMailbox carries a log's pages between a keySet and the network. One goroutine uses it, and any may ask
+// whether it is full or unreadable.
 //
 // It has two writers. A full mailbox still has a share for a second sender, and with that share the log can record
 // deletions and be cleaned. So the writer with fewer bytes there is used only while a letter of the other is refused.
@@ -63,7 +66,10 @@ type logMailbox struct {
 	room    chan struct{} // has an element once a letter that was refused has been taken
 	log     *slog.Logger
 	former  formerUses
+	// unreadable is why the reading that is under way has not ended, or nil.
+	unreadable atomic.Pointer[error]
 
+	wasRead bool // some drain has been complete
 	letters letterList
 	heads   map[mail.Stream]uint64 // how far the keySet has each stream
 	missed  uint64                 // the reader's count, after its last drain
@@ -100,10 +106,18 @@ func (m *logMailbox) refresh(ctx context.Context) error {
 // read is like refresh, and also lists the letters that have been written here.
 func (m *logMailbox) read(ctx context.Context) error {
 	var unmarked []formerPage
+	known := maps.Clone(m.heads)
+	defer m.unreadable.Store(nil)
 	for m.letters.unread = 0; ; {
 		gap, err := m.drain(ctx, &unmarked)
+		// A refounding may have lost letters, but not from the keySet. Only what another copy wrote can be missing.
+		_, refounded := errors.AsType[*client.RefoundedError](err)
+		if refounded && m.wasRead && maps.Equal(known, m.heads) {
+			err = nil
+		}
 		if errors.Is(err, client.ErrIncomplete) {
-			m.log.Warn("the gateway cannot read its keys, and sends nothing until it has", "reason", err)
+			m.log.Warn(errLogUnread.Error(), "reason", err)
+			m.unreadable.Store(new(fmt.Errorf("%w: %w", errLogUnread, err)))
 			if err := pause(ctx, drainPause); err != nil {
 				return err
 			}
@@ -118,6 +132,7 @@ func (m *logMailbox) read(ctx context.Context) error {
 		}
 		if m.missed == before && !gap {
 			m.former.convert(unmarked, m.keys)
+			m.wasRead = true
 			return nil
 		}
 	}

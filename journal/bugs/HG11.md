@@ -1,13 +1,15 @@
 # HG11. Accepted mail stays in an expired section that renewed its key while it was cut off
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of order and streams, on real processes, in 3 of 3 runs.
 
 **How it showed.** The source accepted a message and renewed its key during a cut, and then lost power. Two of four members returned after that key had expired. The message had not arrived 100 s later. A rescue freed it.
 
-**Cause.** This is from reading the code. The stored certificate is replaced by one under the new key, of which no neighbour has heard. `Atlas.Stranded` takes only keys that the neighbour knows.
+**Cause.** The stored certificate is replaced by one under the new key, of which no neighbour has heard. `Atlas.Stranded` takes only keys that the neighbour knows.
 
-**Fix.** None has been tried. One idea: send the links to that key with the request to certify the mail again.
+**Fix.** A neighbour already polls the survivors, and holds their links as candidates. `Atlas.Stranded` now takes a certificate under an expired key to which those lead from the last that it has accepted. It accepts no key by that.
 
-**Test.** `TestOpenBugs/HG11` is expected to fail. `make open-bugs ONLY=HG11` runs [its script](../../internal/livetest/openbugs/scripts/hg11.py).
+**Test.** Two cases of `TestStrandedMailIsDeliveredAndRead`, and `TestOpenBugs/HG11` on real processes.
+
+**Cost.** None. Only a quorum of the last key can make such links, and it could sign the certificate itself.

@@ -6,15 +6,21 @@ State: open.
 
 **How it showed.** A section accepted mail, changed its key twice without certifying that mail again, and lost its quorum. The mail did not leave, though its destination was healthy.
 
-These parts are known from those files, and have no expected failure:
+These parts are known from those files:
 
 - Mail also stays if its recipient is in the stopped section.
 - Mail that its source cannot certify again reaches a reader only by a salvage.
 - A forger that was given over 768 KiB of a stream can stop that stream.
 - A hostile quorum of a section's expired last key can choose between a restored sender's rival messages.
 
-**Cause.** A neighbour certifies stranded mail only under the source's last key, or that key's parent.
+**Cause.** A neighbour certified stranded mail only under the source's last key, or that key's parent.
 
-**Fix.** None has been tried. [HG11](HG11.md) needs a like change.
+**Fix.** The part that showed is fixed. A neighbour takes a certificate under any key that was live when the last was born, and under [later ones](HG11.md). The four other parts are open.
 
-**Test.** `TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`, in `internal/protocol/core`, is expected to fail.
+No fix is possible for the first without a rescue: a receipt is a quorum's signature of the recipient's section ([KN11](KN11.md)). After a rescue that mail arrives.
+
+Nor is one for the last, short of leaving all such mail stranded. Take a restored sender that has signed two messages for one position. In one history the section accepted the first, and its quorum later certifies the second with the expired key. In the other it accepted the second. If the holders of the first are down, a neighbour sees the same in both.
+
+**Test.** The cases of `TestStrandedMailIsDeliveredAndRead` with old certificates must pass. `TestAnExpiredQuorumCannotChooseBetweenRivals`, in `internal/protocol/core`, is expected to fail.
+
+**Cost.** The quorum of any key of the section's last six hours can now make that choice, and not only those of the last two.

@@ -12,7 +12,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
-- [KN5](KN5.md): Accepted mail stays in a section that has lost its quorum, if its certificate is two keys old or its recipient is there too. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld`)
+- [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [WA30](WA30.md): While the anchors are down, `send --confirm`, `--await-reply` and `await` say that no answer came, though it is in the mailbox. `recv` reads it. (`TestOpenBugs/WA30`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA42](WA42.md): Once a section that is short of room forgets old streams, a running reader counts their mail as missed, though it has read it. The false count can hide a real loss. (`TestOpenBugs/WA42`)
@@ -27,20 +27,10 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
 - [KN8](KN8.md): An attacker who holds a client's clock and connections, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
-## A rescue fails, or is not enough
-
-- [HG1](HG1.md): If two of four anchors are off for six hours, or lose `store/`, neither comes back, and no new client or node can start. `rescue` helps only if a sound anchor runs it with `--node` of a stuck one. (`TestOpenBugs/HG1`)
-- [HG2](HG2.md): After a partition of over five hours with two anchors on each side, no order gets three signatures, so accepted mail does not cross. It takes all anchors' keys on one machine, and an order from each side. (`TestOpenBugs/HG2`)
-- [HG41](HG41.md): If most members of a section have lost `store/`, and the rest have older backups, no rescue order revives it. Restarting each with `--without` for the others does. (`TestOpenBugs/HG41`)
-- [HG3](HG3.md): The rescue of a section that was cut off needs three operators to sign between two changes of its key, so within an hour, and not the 12 hours that the command says. (`TestOpenBugs/HG3`)
-- [HG10](HG10.md): After a section that had no quorum is rescued, each of its gateways stops sending within about 100 messages, for a day. (`TestOpenBugs/HG10`)
-- [WA20](WA20.md): If most members of a section lose `store/` at once and run again, it gives no receipts, and `rescue` sees nothing wrong. Restarting with `--without` cures it. (`TestOpenBugs/WA20`)
-
 ## A section stops, or refuses new mail
 
 - [HG5](HG5.md): If a real disk fills before the `disk` setting does, it can stay full after the mail is read, and the section takes no mail until those members restart. (`TestOpenBugs/HG5`)
 - [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
-- [HG11](HG11.md): If a section renews its key while it is cut off, and then loses its quorum, its accepted mail waits for a rescue. (`TestOpenBugs/HG11`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)

@@ -69,7 +69,7 @@ func judgeMutants() []mutant {
 		machines("TestANeighbourCertifiesOnly"), "it votes: true",
 	}, {
 		"judge: a neighbour certifies any position", stranded,
-		"return a.doubtful(keys[i], expired)", "return nil",
+		"return a.doubtful(key, expired)", "return nil",
 		machines("TestANeighbourCertifiesOnly"), "it votes: true",
 	}, {
 		"judge: an inbox believes a neighbour of a source that lives", "internal/protocol/atlas/table.go",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -18,6 +19,8 @@ type apis struct {
 }
 
 func (apis) AtOnce() int { return 1 }
+
+func (a apis) Pause(_ context.Context, d time.Duration) { a.w.Run(d) }
 
 func (a apis) call(api string, request call.Request) (call.Event, error) {
 	var event call.Event

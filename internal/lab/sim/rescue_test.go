@@ -21,10 +21,15 @@ type stricken struct {
 }
 
 func newStricken(t *testing.T, params chain.Params, seats int, prefixes ...string) *stricken {
+	return newStrickenWith(t, nil, params, seats, prefixes...)
+}
+
+// newStrickenWith takes the indices of the nodes that are anchors.
+func newStrickenWith(t *testing.T, anchors []int, params chain.Params, seats int, prefixes ...string) *stricken {
 	params.Renewal, params.Lifetime = 100*time.Second, 10*time.Minute
 	params.Grace, params.Skew = 15*time.Second, 5*time.Second
 	setup := Setup{
-		Seed: 1, Params: params, Anchors: 4, Links: 1, Resend: true, untimed: true,
+		Seed: 1, Params: params, Anchors: 4, Links: 1, Resend: true, untimed: true, anchorAt: anchors,
 		Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond,
 	}
 	for _, prefix := range prefixes {

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
-	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // The holder is cut off, and the others see just what they would after a power cut beside one dead member.
@@ -45,27 +44,6 @@ func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
 	l.founder.store, l.attained = l.backup, attained
 	l.restart(core.Config{})
 	knownbug.Expect(t, "KN9", "a network of its own", l.servesAlone())
-}
-
-// The source changes its key twice without certifying the mail again, and then loses its quorum.
-func TestStrandedMailLeavesThoughItsCertificateIsTwoKeysOld(t *testing.T) {
-	t.Parallel()
-	w := newAlteredNetwork(t, 2, shortKeys)
-	w.run(15 * time.Second)
-	source, destination, s := w.nodes[:seats], w.nodes[3*seats:], w.writer(0)
-	w.pass = losing[*peer.Certified]
-	id := w.call(source[0], call.Send{Messages: s.write(3, 1)})
-	if w.run(5 * time.Second); !w.promised(id) {
-		t.Fatal("it was not accepted")
-	}
-	w.renewWithoutRounds(source[0])
-	w.renewWithoutRounds(source[0])
-	stop(source[2:])
-	w.run(w.Params.Lifetime + time.Minute)
-	w.pass = nil
-	w.run(30 * time.Second)
-	stranded := knownbug.If(w.recordedAt(destination, &s) < 3, "the accepted mail has not arrived")
-	knownbug.Expect(t, "KN5", "has not arrived", stranded)
 }
 
 func TestALoadedSectionAcceptsMailForASectionThatIsDown(t *testing.T) {

@@ -1,10 +1,12 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -21,13 +23,18 @@ func shortKeys(config *genesis.Config) {
 func TestStrandedMailIsDeliveredAndRead(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		messages, size   int
-		restart, renewed bool
+		messages, size, renewals int
+		restart                  bool
+		unheard                  int // keys that the source makes while it is cut off from all others
 	}{
-		"a few messages":                         {messages: 3, size: 1},
-		"more than an offer holds":               {messages: 20, size: 60 << 10},
-		"the survivors restart":                  {messages: 3, size: 1, restart: true},
-		"the certificate is from the key before": {messages: 3, size: 1, renewed: true},
+		"a few messages":                                {messages: 3, size: 1},
+		"more than an offer holds":                      {messages: 20, size: 60 << 10},
+		"the survivors restart":                         {messages: 3, size: 1, restart: true},
+		"the certificate is from the key before":        {messages: 3, size: 1, renewals: 1},
+		"the certificate is two keys old":               {messages: 3, size: 1, renewals: 2},
+		"the certificate is four keys old":              {messages: 3, size: 1, renewals: 4},
+		"no neighbour has heard of its key":             {messages: 3, size: 1, unheard: 1, restart: true},
+		"no neighbour has heard of the last three keys": {messages: 3, size: 1, unheard: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,8 +46,11 @@ func TestStrandedMailIsDeliveredAndRead(t *testing.T) {
 			if w.run(5 * time.Second); !w.promised(id) {
 				t.Fatal("it was not accepted")
 			}
-			if c.renewed {
+			for range c.renewals {
 				w.renewWithoutRounds(source[0])
+			}
+			for range c.unheard {
+				w.renewUnheard(source)
 			}
 			stop(source[2:])
 			w.run(w.Params.Lifetime + time.Minute)
@@ -70,10 +80,24 @@ func TestStrandedMailIsDeliveredAndRead(t *testing.T) {
 
 // renewWithoutRounds waits for a member's next key, under which its section certifies nothing.
 func (w *network) renewWithoutRounds(member *node) {
-	before := w.status(member).Ref
 	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
 		return !is[*peer.Certified](m) && !is[*peer.Propose](m)
 	}
+	w.awaitNextKey(member)
+}
+
+// renewUnheard cuts a section off, and waits until it has a new key and has renewed its certificates.
+func (w *network) renewUnheard(section []*node) {
+	roster := w.status(section[0]).Key.Roster
+	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
+		return slices.Contains(section, from) == roster.Has(to)
+	}
+	w.awaitNextKey(section[0])
+	w.run(20 * time.Second)
+}
+
+func (w *network) awaitNextKey(member *node) {
+	before := w.status(member).Ref
 	for end := w.now.Add(2 * w.Params.Renewal); w.status(member).Ref == before; {
 		if w.run(time.Second); w.now.After(end) {
 			w.Fatal("there was no handover")
@@ -116,6 +140,26 @@ func TestANeighbourCertifiesOnlyStrandedMail(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A restored sender has signed a rival of its accepted message, and the source's members have kept their secrets.
+func TestAnExpiredQuorumCannotChooseBetweenRivals(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, shortKeys)
+	w.run(15 * time.Second)
+	s, rival := w.writer(0), w.writer(0)
+	w.pass = losing[*peer.Certified]
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	if w.run(5 * time.Second); !w.promised(id) {
+		t.Fatal("it was not accepted")
+	}
+	rival.write(1, 2)
+	item := peer.Item{Update: stream.Update{Stream: s.stream}, Position: rival.at, Provisional: true}
+	item.Certificate = w.attest(mail.Outbox, &rival)
+	stop(w.nodes[:seats])
+	w.run(w.Params.Lifetime + 5*time.Second)
+	votes := w.votesFor(w.nodes[seats], w.nodes[seats+1], item)
+	knownbug.Expect(t, "KN5", "signs for the rival", knownbug.If(votes, "a neighbour's member signs for the rival"))
 }
 
 // The neighbour has been cut off from the source, or has been captured.

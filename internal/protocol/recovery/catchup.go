@@ -54,7 +54,11 @@ func (c *CatchUp) Copied() int { return c.survey.Copied() }
 // quorumMayHide reports whether a quorum may have signed something that no member has shown to a survey.
 // A member in a void condition shows nothing.
 func (c *CatchUp) quorumMayHide(s *repair.Survey, own peer.Condition, void func(peer.Condition) bool) bool {
-	return c.sort(s, own, void).hideQuorum(c.term.Roster, c.disk.fresh)
+	d := c.sort(s, own, void)
+	if c.disk.lost == c.term.Ref && d.unheard == 0 {
+		return false // The survey has all that is left.
+	}
+	return d.hideQuorum(c.term.Roster, c.disk.fresh)
 }
 
 // doubtful are the members whose word does not settle what a quorum has signed.

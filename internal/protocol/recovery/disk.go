@@ -27,6 +27,7 @@ type Disk struct {
 	exposed bool // it has found out in this run that the disk was rolled back
 	started time.Time
 	without Without
+	lost    chain.Ref // the key under which the operators have given up the disks that members have lost
 }
 
 // NewDisk takes stock of the disk at a start. An empty disk counts as rolled back. Only the driver can say that a
@@ -54,6 +55,9 @@ func (d *Disk) Current() bool { return d.current }
 
 // Verified reports whether the disk is Fresh or Current.
 func (d *Disk) Verified() bool { return d.fresh || d.current }
+
+// RolledBack reports whether the node knows that its disk is an old or an empty one.
+func (d *Disk) RolledBack() bool { return d.standing.RolledBack }
 
 // Started returns when this run began.
 func (d *Disk) Started() time.Time { return d.started }
@@ -106,6 +110,14 @@ func (d *Disk) NoteNewest() {
 func (d *Disk) GoWithout(members []quorum.PublicKey, told time.Time) {
 	if d.without.add(members, d.atlas.Own().Generation) {
 		d.repair.GoWithout(d.without.Members, timer.Later(told, d.started))
+	}
+}
+
+// AcceptLoss takes the operators' word that, under the present key, no member will get back a disk that it has lost.
+func (d *Disk) AcceptLoss() {
+	if own := d.atlas.Own().Ref; d.lost != own {
+		d.lost = own
+		d.repair.GoWithout(d.repair.Without, d.repair.Told) // It judges the surveys again.
 	}
 }
 

@@ -41,9 +41,12 @@ func (r *Rescue) Petition(from quorum.PublicKey, m *peer.Petition) {
 	}
 	n, place := r.env.Net, kv.Key(kv.Self, []byte("rescue vote "), parent.Ref.ID[:])
 	var last vote
-	kv.Load(r.env.Store, place, &last)
+	voted := kv.Load(r.env.Store, place, &last)
 	if last.statement != m.Next.Digest(n) && r.env.Now.Before(last.until) {
 		return
+	}
+	if !voted && r.expiredUnused(m) {
+		r.neverLive[m.Next.Digest(n)] = true
 	}
 	r.env.Store.Put(place, wire.Encode(&vote{m.Next.Digest(n), timer.Later(last.until, m.Entry.Until(n))}))
 	signed := peer.VouchVote{For: m.For.ID, Signature: n.Sign(r.env.Anchor, chain.CheckpointDigest(n, m.For))}
@@ -68,8 +71,22 @@ func (r *Rescue) allows(m *peer.Petition, parent chain.Trusted) bool {
 		return named.Digest(n) == digest
 	}
 	// A key that was live at the drafting may have got its successor since, unseen by the anchors.
-	stopped := parent.Interim() || !m.Entry.Issued.Before(parent.Expiry(n))
+	neverLive := slices.ContainsFunc(parent.Origins, func(origin quorum.Hash) bool { return r.neverLive[origin] })
+	stopped := parent.Interim() || neverLive || !m.Entry.Issued.Before(parent.Expiry(n))
 	return stopped && m.Next.Kind != chain.Refound
+}
+
+// expiredUnused reports whether the successor that an order names has expired while the order gathered signatures,
+// and cannot have counted without the anchors' votes. An anchor that has restarted may have forgotten its vote.
+func (r *Rescue) expiredUnused(m *peer.Petition) bool {
+	n, named := r.env.Net, m.Entry.Next
+	if named == nil || named.Parent != m.Next.Parent || r.started.After(m.Entry.Issued) {
+		return false
+	}
+	if _, accepted := r.atlas.Successor(named.Parent); accepted || named.Kind == chain.Yield {
+		return false // A merged key is born with the other half.
+	}
+	return !named.Birth.Before(m.Entry.Settled(n)) && !r.env.Now.Before(order.Settled(n, named.Birth))
 }
 
 // countPetitioner notes a survivor's word that the key has no successor, and reports whether a quorum has given that.

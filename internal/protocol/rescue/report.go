@@ -16,6 +16,9 @@ func (r *Rescue) Survey(id call.ID, q call.Survey) {
 	if q.Heads && r.atlas.Anchor() {
 		for _, head := range r.atlas.Heads(address.Prefix{}) {
 			answer.Heads = append(answer.Heads, head.Ref)
+			if r.atlas.Live(head.Key) {
+				answer.Live = append(answer.Live, head.Ref)
+			}
 		}
 	}
 	if q.Describe != nil {
@@ -28,6 +31,7 @@ func (r *Rescue) report() order.Report {
 	own, serving := r.atlas.Serving()
 	awaited := r.membership.Awaited()
 	report := order.Report{Node: r.env.Self.Key, Key: own.Ref, Serving: serving, Waiting: len(awaited) > 0}
+	report.Forgot = r.membership.Recovery.Disk.RolledBack()
 	for _, neighbour := range r.atlas.Neighbours()[:min(len(r.atlas.Neighbours()), order.MaxNeighbours)] {
 		report.Neighbours = append(report.Neighbours, neighbour.Ref)
 	}

@@ -49,14 +49,16 @@ type Rescue struct {
 	entry       *order.Entry // the latest for the node's section, or nil
 	petition    *petition
 	petitioners map[chain.Ref]quorum.Seats // at an anchor, by entry: the survivors that want an early refounding
-	timer       env.Timer
-	refounded   time.Time // the last refounding of its section that has been logged
+	// neverLive has the statements for which this anchor first signed when their keys had already expired.
+	neverLive map[quorum.Hash]bool
+	timer     env.Timer
+	refounded time.Time // the last refounding of its section that has been logged
 }
 
 // New restores the part.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory, m *membership.Membership) *Rescue {
 	r := &Rescue{env: e, atlas: a, trust: t, moves: moves, membership: m, started: e.Now}
-	r.petitioners = map[chain.Ref]quorum.Seats{}
+	r.petitioners, r.neverLive = map[chain.Ref]quorum.Seats{}, map[quorum.Hash]bool{}
 	if saved := new(order.Entry); kv.Load(e.Store, entryKey, saved) {
 		r.entry = saved
 	}
@@ -66,7 +68,14 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory,
 // Order takes entries from an operator.
 func (r *Rescue) Order(id call.ID, request call.Rescue) {
 	for i := range request.Entries {
-		if err := r.take(&request.Entries[i]); err != nil {
+		entry := &request.Entries[i]
+		if r.atlas.Anchor() && entry.Instructs(r.env.Net, r.env.Now, r.env.Anchor.Public()) {
+			r.atlas.TakeOrdered(new(entry.Key))
+			if entry.Signed.Certificate.Signers.Len() < r.env.Net.Latest().Threshold {
+				continue
+			}
+		}
+		if err := r.take(entry); err != nil {
 			r.env.Refuse(id, fmt.Errorf("%w: %w", mail.ErrSignature, err))
 			return
 		}
@@ -115,42 +124,60 @@ func (r *Rescue) underOrder() bool {
 	return own.Census != nil && own.Roster.Has(r.env.Self.Key) && r.entry.Covers(r.env.Net, own.Trusted)
 }
 
+// behindOrder reports whether an order that counts now is for a later key than the node's own.
+// All its members' disks may be from before that key, so that none can show it to another.
+func (r *Rescue) behindOrder() bool {
+	if r.entry == nil || !r.entry.InForce(r.env.Net, r.env.Now) {
+		return false
+	}
+	return r.entry.Key.Prefix.Contains(r.atlas.Home()) && r.atlas.Own().Generation < r.entry.Key.Generation
+}
+
 // Changed tells the part that the atlas has.
 func (r *Rescue) Changed() {
 	if at := r.atlas.Own().Refounded; at.After(r.refounded) {
 		r.refounded = at
 		r.env.Log.Warn("the section lost its quorum and was founded again, so older mail may be missing", "at", at)
 	}
-	if !r.timer.Running() && r.underOrder() {
+	if !r.timer.Running() && (r.underOrder() || r.behindOrder()) {
 		r.env.Set(&r.timer, 0, r.step)
 	}
 }
 
 // step runs until the section has a key that the order does not cover.
 func (r *Rescue) step() {
-	if !r.underOrder() {
+	if !r.underOrder() && !r.behindOrder() {
 		r.petition = nil
 		return
 	}
 	r.env.Set(&r.timer, r.env.Jitter(stepEvery), r.step)
+	if r.behindOrder() {
+		r.atlas.TakeOrdered(new(r.entry.Key)) // once the node's own key has expired
+		return
+	}
 	own := r.atlas.Own()
 	if fellow, ok := r.env.Pick(own.Members); ok {
 		r.env.Send(fellow, &peer.Ordered{Entry: *r.entry})
 	}
-	r.excuseAbsent()
+	r.endWaits()
 	if !r.atlas.Live(own.Key) {
 		r.press()
 	}
 }
 
-// excuseAbsent ends the node's wait for the absent members. The operators' word is about the time of the drafting.
-// If the key was live then, those members may have returned and signed mail before a later start of this node.
-func (r *Rescue) excuseAbsent() {
-	e := r.entry
-	wasLive := e.Issued.Before(r.atlas.Own().Expiry(r.env.Net))
+// endWaits ends the node's wait for the absent members, and for the disks that other members have lost.
+// The operators' word is about the time of the drafting. If the key was live then, the section may have healed and
+// signed mail before a later start of this node.
+func (r *Rescue) endWaits() {
+	e, own := r.entry, r.atlas.Own()
+	if own.Interim() {
+		r.membership.Recovery.Disk.AcceptLoss()
+	}
+	wasLive := e.Issued.Before(own.Expiry(r.env.Net))
 	if e.Refounds() || wasLive && r.started.After(e.Issued) {
 		return
 	}
+	r.membership.Recovery.Disk.AcceptLoss()
 	self := func(member quorum.PublicKey) bool { return member == r.env.Self.Key }
 	r.membership.Recovery.Disk.GoWithout(slices.DeleteFunc(e.Key.Roster.Members(e.Absent), self), e.Issued)
 }

@@ -86,9 +86,8 @@ func (cs *Checkpoints) finish(c *checkpointing, checkpoint *chain.Checkpoint) {
 	}
 }
 
-// provideForAnchor keeps a recent checkpoint in a section that lists an anchor without which none can be made. If that
-// one loses its disk it has only the first key, and once that has expired nothing but a checkpoint of its own leads it
-// back.
+// provideForAnchor keeps a recent checkpoint in a section that lists an anchor. An anchor that loses its disk has only
+// the first key, and once that has expired nothing but a checkpoint leads it back. The others may be too few to make one.
 func (cs *Checkpoints) provideForAnchor() {
 	own, terms := cs.atlas.Own(), cs.env.Net.Latest()
 	recent := func(key *chain.Key) bool { return cs.atlas.Age(key) < cs.env.Net.Params.Lifetime/2 }
@@ -96,7 +95,7 @@ func (cs *Checkpoints) provideForAnchor() {
 		_, found := own.Find(anchor.Key)
 		return found && anchor.Key != cs.env.Self.Key
 	}
-	if len(terms.Anchors) > terms.Threshold || !recent(own.Key) || recent(cs.env.Net.Genesis()) || !slices.ContainsFunc(terms.Anchors, listed) {
+	if !recent(own.Key) || recent(cs.env.Net.Genesis()) || !slices.ContainsFunc(terms.Anchors, listed) {
 		return
 	}
 	if cs.env.Counters.Handovers == 0 {

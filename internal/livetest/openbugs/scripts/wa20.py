@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from rig import CONTROL, identity, local, network, run
+from rig import CONTROL, drain, identity, local, network, run
 
 
 def show() -> str | None:
@@ -18,8 +18,13 @@ def show() -> str | None:
     time.sleep(60)
     if local.report("send", "bob", "again", "--timeout", "30s").returncode == 0:
         return None
-    code = survivor.rescue("--dry-run").returncode
-    return None if code == 7 else f"the section has stopped, and a dry run exits with {code}"
+    if (code := survivor.rescue("--dry-run").returncode) != 7:
+        return f"the section has stopped, and a dry run exits with {code}"
+    for node in [survivor, *others[:2]]:
+        node.rescue()
+    if local.report("send", "bob", "after", "--timeout", "90s").returncode != 0:
+        return "the order has not helped"
+    return None if "hello" in drain("bob") else "the survivor's mail is gone"
 
 
 run(show)

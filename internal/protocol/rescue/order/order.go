@@ -16,8 +16,8 @@ import (
 
 const (
 	// lifetimes is for how many key lifetimes an order counts.
-	// A key that is live at the drafting expires within the first.
-	lifetimes = 2
+	// By default that is a day, which has a working hour of every operator, wherever they live.
+	lifetimes = 4
 	// MaxEntries bounds those in one call, to about 50 KB and a hundred signatures.
 	MaxEntries = 32
 )
@@ -59,8 +59,11 @@ func (t *Terms) Refounds() bool { return t.Next != nil && t.Next.Kind == chain.R
 
 // Settled returns from when no honest clock has the key live, so that no link from it counts without the anchors.
 // That is well within the order's time. Keys that live for only a few skews need closer clocks in any case.
-func (t *Terms) Settled(n *chain.Network) time.Time {
-	return t.Key.Expiry(n).Add(min(2*n.Params.Skew, n.Params.Lifetime/4))
+func (t *Terms) Settled(n *chain.Network) time.Time { return Settled(n, t.Key.Birth) }
+
+// Settled returns that time for any key with some birth.
+func Settled(n *chain.Network, birth time.Time) time.Time {
+	return birth.Add(n.Params.Lifetime + min(2*n.Params.Skew, n.Params.Lifetime/4))
 }
 
 // RefoundsEarly reports whether the terms name a refounding, though the members could still give the key a successor
@@ -98,6 +101,20 @@ func (e *Entry) Check(n *chain.Network, now time.Time) error {
 		return ErrLapsed
 	}
 	return e.Signed.Check(n, now)
+}
+
+// Instructs reports whether e is the word of one anchor's own operator that a live key is its section's.
+// That is enough for this anchor alone, since the operator could sign any checkpoint in its place.
+func (e *Entry) Instructs(n *chain.Network, now time.Time, anchor quorum.PublicKey) bool {
+	signers, certificate := n.Latest().Signers(), &e.Signed.Certificate
+	seat := signers.Seat(anchor)
+	if seat < 0 || !certificate.Signers.Has(seat) || certificate.Joint {
+		return false
+	}
+	if e.Absent != 0 || e.Next != nil || !e.Key.Live(n, now) {
+		return false
+	}
+	return n.VerifyAtLeast(1, signers, chain.CheckpointDigest(n, e.Ref(n)), certificate) == nil
 }
 
 // Survivors returns a census without some of its members.

@@ -38,6 +38,7 @@ type Report struct {
 	Neighbours []chain.Ref
 	Serving    bool
 	Waiting    bool         // for some members, before it can go on
+	Forgot     bool         // it knows that its disk is an old or an empty one
 	Missing    quorum.Seats // it has not heard from these members
 	Root       quorum.Hash  // from which its state has grown
 	Decided    quorum.Hash  // the statement on which it has decided, if Key has expired
@@ -51,6 +52,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.List(c, &r.Neighbours, MaxNeighbours)
 	c.Bool(&r.Serving)
 	c.Bool(&r.Waiting)
+	c.Bool(&r.Forgot)
 	r.Missing.Code(c)
 	r.Root.Code(c)
 	r.Decided.Code(c)
@@ -83,6 +85,7 @@ type Answer struct {
 	Report      Report
 	Signature   quorum.Signature
 	Heads       []chain.Ref
+	Live        []chain.Ref  // those of the heads that have not expired
 	Description *Description // nil if the node does not trust that key
 }
 
@@ -91,5 +94,6 @@ func (a *Answer) Code(c *wire.Coder) {
 	a.Report.Code(c)
 	a.Signature.Code(c)
 	wire.List(c, &a.Heads, MaxHeads)
+	wire.List(c, &a.Live, MaxHeads)
 	wire.Optional(c, &a.Description)
 }

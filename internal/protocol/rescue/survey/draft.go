@@ -34,19 +34,31 @@ func newDraft(n *chain.Network, terms order.Terms) *Draft {
 	return &Draft{terms, checkpoint.Draft{Key: terms.Ref(n), Signatures: map[quorum.PublicKey][]byte{}}}
 }
 
-// current reports whether a draft counts, and lets the anchors do as much as one that is made now would.
-func (d *Draft) current(n *chain.Network, now time.Time) bool {
-	stops := d.Terms.Key.Expiry(n)
-	if d.Terms.Refounds() {
-		stops = d.Terms.Settled(n)
+// Until returns by when the draft must be whole. One that only ends a wait is of no use once its key has expired.
+func (d *Draft) Until(n *chain.Network) time.Time {
+	if expiry := d.Terms.Key.Expiry(n); !d.Terms.Refounds() && d.Terms.Issued.Before(expiry) {
+		return expiry
 	}
-	return d.Terms.InForce(n, now) && d.Terms.Issued.Before(stops) == now.Before(stops)
+	return d.Terms.Until(n)
+}
+
+// current reports whether a draft counts, and can still bring the section back.
+func (f *Finding) current(n *chain.Network, now time.Time, d *Draft) bool {
+	if !d.Terms.InForce(n, now) || !now.Before(d.Until(n)) {
+		return false
+	}
+	if !d.Terms.RefoundsEarly(n) || now.Before(d.Terms.Settled(n)) {
+		return true
+	}
+	// The survivors may refuse an early order. So it is kept only to spare its signers, and until it has been tried.
+	_, missing := d.Entry(n)
+	return len(d.Signatures) > 0 && missing > 0 && !f.decided
 }
 
 // Draft returns what to sign for a section that is Rescuable. That is an earlier operator's draft, which may be nil,
 // if the finding bears it out: the key and the cure are the same, and all whom the draft calls absent still are.
 func (f *Finding) Draft(n *chain.Network, now time.Time, earlier *Draft) *Draft {
-	if earlier != nil && earlier.current(n, now) && earlier.Terms.Absent&^f.Absent == 0 {
+	if earlier != nil && f.current(n, now, earlier) && earlier.Terms.Absent&^f.Absent == 0 {
 		own := f.terms(n, earlier.Terms.Issued, earlier.Terms.Absent)
 		if earlier.Terms.Next == nil && !own.Refounds() {
 			own.Next = nil // The members have agreed since.
@@ -111,20 +123,45 @@ type Delivery struct {
 	Refusal error // of one that did not take it
 }
 
+// Instruct hands the entries of Untrusted sections to the anchors that have signed them, or to all if enough have.
+// It then asks again which keys the anchors hold.
+func (s *Survey) Instruct(ctx context.Context, entries []order.Entry) error {
+	terms := s.net.Latest()
+	refusals := each(s.nodes, terms.Anchors, func(anchor chain.Anchor) error {
+		seat, api := terms.Signers().Seat(anchor.Signer), anchor.API
+		if anchor.Key == s.ownNode {
+			api = s.anchor
+		}
+		theirs := slices.DeleteFunc(slices.Clone(entries), func(entry order.Entry) bool {
+			signers := entry.Signed.Certificate.Signers
+			return !signers.Has(seat) && signers.Len() < terms.Threshold
+		})
+		if err := s.hand(ctx, api, theirs); anchor.Key == s.ownNode {
+			return err
+		}
+		return nil // Any other may be down.
+	})
+	s.askAnchors(ctx)
+	return errors.Join(refusals...)
+}
+
+func (s *Survey) hand(ctx context.Context, api string, entries []order.Entry) error {
+	for page := range slices.Chunk(entries, order.MaxEntries) {
+		if err := s.nodes.Rescue(ctx, api, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Deliver hands all entries to the anchors, and each entry to the members of its section.
 func (s *Survey) Deliver(ctx context.Context, entries []order.Entry) []Delivery {
 	anchors := []string{s.anchor}
 	for _, anchor := range s.net.Latest().Anchors {
 		anchors = append(anchors, anchor.API)
 	}
-	each(s.nodes, anchors, func(api string) error {
-		for page := range slices.Chunk(entries, order.MaxEntries) {
-			if err := s.nodes.Rescue(ctx, api, page); err != nil {
-				return err // Members show the anchor their entries when they need it.
-			}
-		}
-		return nil
-	})
+	// Members show their entries to an anchor that misses them.
+	each(s.nodes, anchors, func(api string) error { return s.hand(ctx, api, entries) })
 	return each(s.nodes, entries, func(entry order.Entry) (d Delivery) {
 		for _, api := range s.reached(entry.Key.Roster) {
 			if err := s.nodes.Rescue(ctx, api, []order.Entry{entry}); err != nil {

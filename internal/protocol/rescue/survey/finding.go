@@ -15,15 +15,22 @@ import (
 // Cause is why a section has stopped.
 type Cause string
 
-// The causes. An order mends all but the last two.
+// The causes. An order mends all but the last three.
 const (
-	Waiting   Cause = "waiting"    // a quorum is up, but has restarted and waits for the absent
+	Waiting   Cause = "waiting"    // a quorum is up, but has restarted and waits for the absent, or for lost disks
 	Expired   Cause = "expired"    // a quorum is up, but the key has expired
-	Untrusted Cause = "untrusted"  // it serves, but the anchor holds only an expired key of it
+	Untrusted Cause = "untrusted"  // it serves, but some anchors hold only expired keys of it
 	NoQuorum  Cause = "no-quorum"  // over a third are absent
 	StateLost Cause = "state-lost" // no member holds the state with which the key began
+	Stalled   Cause = "stalled"    // under a quorum serve, for none of those causes
 	Disputed  Cause = "disputed"   // the members disagree on which key is theirs
 	Silent    Cause = "silent"     // no member answers
+)
+
+// A section may be seen in the middle of a handover. So one that seems stalled is asked again, for so long.
+const (
+	stallPatience = 15 * time.Second
+	stallPoll     = 500 * time.Millisecond
 )
 
 // Finding is one stopped section.
@@ -31,53 +38,86 @@ type Finding struct {
 	chain.Trusted
 	Cause  Cause
 	Absent quorum.Seats
+	// Behind says that the trusted anchor holds only an expired key of the section.
+	Behind bool
 
-	census *chain.Census
-	agreed *chain.Statement // the successor that a quorum has certified, if the key has expired
-	root   quorum.Hash      // with which a refounding starts
+	forgetful int  // members that have old or empty disks
+	decided   bool // some member has decided on a successor of the expired key
+	census    *chain.Census
+	agreed    *chain.Statement // the successor that a quorum has certified, if the key has expired
+	root      quorum.Hash      // with which a refounding starts
 }
 
 // Rescuable reports whether an order can bring the section back.
-func (f *Finding) Rescuable() bool { return f.Cause != Disputed && f.Cause != Silent }
+func (f *Finding) Rescuable() bool {
+	return f.Cause != Stalled && f.Cause != Disputed && f.Cause != Silent
+}
 
 // Present is the number of members that are up.
 func (f *Finding) Present() int { return len(f.Roster) - f.Absent.Len() }
 
 // Findings returns the sections that have stopped, in tree order, and the number of all sections.
 func (s *Survey) Findings(ctx context.Context, now time.Time) (stopped []*Finding, sections int) {
-	latest := s.keys.latest()
-	for _, key := range latest {
-		f := &Finding{Trusted: key.Trusted, Absent: s.absent(key), census: key.census, root: key.Root}
-		f.agreed = s.agreed(key)
-		if f.Cause = s.cause(now, key, f); f.Cause == StateLost {
-			f.Cause, f.root = s.survivingRoot(ctx, key)
+	for waited := time.Duration(0); ; waited += stallPoll {
+		var again []chain.Contact
+		latest := s.keys.latest()
+		stopped = nil
+		for _, key := range latest {
+			f := s.find(ctx, now.Add(waited), key)
+			if f.Cause != "" {
+				stopped = append(stopped, f)
+			}
+			for _, member := range key.Roster {
+				if api, ok := s.apis[member]; ok && f.Cause == Stalled {
+					again = append(again, chain.Contact{Key: member, API: api})
+				}
+			}
 		}
-		if f.Cause != "" {
-			stopped = append(stopped, f)
+		if len(again) == 0 || waited >= stallPatience || ctx.Err() != nil {
+			return stopped, len(latest)
+		}
+		s.nodes.Pause(ctx, stallPoll)
+		for len(again) > 0 {
+			again = s.describe(ctx, s.ask(ctx, again))
 		}
 	}
-	return stopped, len(latest)
+}
+
+// find judges one section. The finding has no cause if the section has not stopped.
+func (s *Survey) find(ctx context.Context, now time.Time, key *key) *Finding {
+	f := &Finding{Trusted: key.Trusted, Absent: s.absent(key), census: key.census, root: key.Root}
+	f.Behind = s.behind(now, key)
+	f.forgetful = s.count(key.Key, func(r *order.Report) bool { return r.Forgot })
+	f.decided = s.under(key, func(r *order.Report) bool { return r.Decided != quorum.Hash{} }) > 0
+	f.agreed = s.agreed(key)
+	f.Cause = s.cause(now, key, f)
+	if f.Cause == StateLost {
+		f.Cause, f.root = s.survivingRoot(ctx, key)
+	}
+	return f
 }
 
 // cause returns why a section has stopped, or nothing if it has not.
 func (s *Survey) cause(now time.Time, key *key, f *Finding) Cause {
-	under := func(test func(*order.Report) bool) int {
-		return s.count(key.Key, func(r *order.Report) bool { return r.Key == key.Ref && test(r) })
-	}
-	expired := func(step chain.Step) bool { return !step.Parent.Live(s.net, now) }
 	// A member that has decided on the key holds its root, though it may have missed the link.
 	holdsRoot := func(r *order.Report) bool { return r.Root == key.Root || slices.Contains(key.Origins, r.Decided) }
-	switch serving := under(func(r *order.Report) bool { return r.Serving }); {
-	case s.count(key.Key, func(*order.Report) bool { return true }) == 0:
+	answered := s.count(key.Key, func(*order.Report) bool { return true })
+	// A member that only its fellows can reach is taken to serve, if any of them does.
+	serving := s.under(key, func(r *order.Report) bool { return r.Serving })
+	serves := key.Live(s.net, now) && serving > 0 && serving+f.Present()-len(s.reached(key.Roster)) >= key.Roster.Quorum()
+	waits := f.Absent != 0 && s.under(key, func(r *order.Report) bool { return r.Waiting }) > 0
+	unaware, needed := s.Unaware(key.Ref)
+	switch {
+	case answered == 0:
 		return Silent
-	case s.disputed(now, key, f.agreed):
+	case s.disputed(now, key, f.agreed), !serves && s.outdated(key):
 		return Disputed
-	case serving >= key.Roster.Quorum() && slices.ContainsFunc(key.steps, expired):
+	case serves && f.Behind, serves && needed > 0 && len(unaware) > 0:
 		return Untrusted
 	case f.agreed != nil:
 		return Expired
 	case key.census == nil && key.Live(s.net, now):
-		return "" // Its members are about to hear of the key.
+		return Stalled // Its members should be about to hear of the key.
 	case key.census == nil:
 		return Expired // Its members have the census, and learn from the order that the key counts.
 	case s.count(key.Key, holdsRoot) == 0:
@@ -86,10 +126,25 @@ func (s *Survey) cause(now time.Time, key *key, f *Finding) Cause {
 		return NoQuorum
 	case !key.Live(s.net, now):
 		return Expired
-	case serving < key.Roster.Quorum() && f.Absent != 0 && under(func(r *order.Report) bool { return r.Waiting }) > 0:
+	case serving < key.Roster.Quorum() && waits, f.forgetful >= key.Roster.Quorum():
 		return Waiting
+	case !serves:
+		return Stalled
 	}
 	return ""
+}
+
+// under counts the members that report a key as theirs, and pass a test.
+func (s *Survey) under(key *key, test func(*order.Report) bool) int {
+	return s.count(key.Key, func(r *order.Report) bool { return r.Key == key.Ref && test(r) })
+}
+
+// outdated reports whether the section seems to have another key, to which no links lead from the anchor's.
+// It takes the word of over a third of the members, or of anchors that could withhold their votes anyway.
+func (s *Survey) outdated(key *key) bool {
+	elsewhere := func(r *order.Report) bool { return r.Key != key.Ref && r.Key.Generation >= key.Generation }
+	ahead := func(a *anchorView) bool { return a.newest.overlapping(key.Prefix) > key.Generation }
+	return s.count(key.Key, elsewhere) >= key.Roster.Witnesses() || s.blocking(ahead)
 }
 
 // count counts the members of a key whose reports are about its addresses, and pass a test.
@@ -137,6 +192,8 @@ func (s *Survey) agreed(key *key) (next *chain.Statement) {
 // expired key's secrets can certify a link, so most of that key's members that answer must have signed or passed it.
 // Unless all of them have, they must also be more than a hostile third. The same goes for a refounding of any key,
 // since retired anchors can certify one.
+//
+// Those members may have left, or have old disks. So they cast no doubt on the steps to a key that is witnessed.
 func (s *Survey) disputed(now time.Time, key *key, agreed *chain.Statement) bool {
 	steps := slices.Clip(key.steps)
 	if agreed != nil {
@@ -149,13 +206,34 @@ func (s *Survey) disputed(now time.Time, key *key, agreed *chain.Statement) bool
 		others := s.count(parent, func(r *order.Report) bool { return !follows(r) })
 		doubts := others > followers || others > 0 && followers < parent.Roster.Witnesses()
 		forgeable := step.Link.Kind == chain.Refound || !parent.Live(s.net, now)
-		return len(s.keys.successors[step.Link.Parent]) > 1 || doubts && forgeable
+		if len(s.keys.successors[step.Link.Parent]) > 1 {
+			return true
+		}
+		return doubts && forgeable && (step.Link.Parent == key.Ref.ID || !s.witnessed(now, key))
 	})
+}
+
+// witnessed reports whether a key is held live by anchors of which every checkpoint needs one, or has been accepted by
+// over a third of a neighbour to which live keys lead.
+func (s *Survey) witnessed(now time.Time, subject *key) bool {
+	accepts := func(r *order.Report) bool { return slices.Contains(r.Neighbours, subject.Ref) }
+	vouches := func(neighbour *key) bool {
+		if !neighbour.Prefix.Neighbours(subject.Prefix) || !neighbour.Live(s.net, now) || s.behind(now, neighbour) {
+			return false
+		}
+		return s.under(neighbour, accepts) >= neighbour.Roster.Witnesses()
+	}
+	return s.blocking(func(a *anchorView) bool { return a.live[subject.Ref] }) || slices.ContainsFunc(s.keys.all, vouches)
+}
+
+// behind reports whether the way from the anchor's keys to a key has a link from one that has expired.
+func (s *Survey) behind(now time.Time, key *key) bool {
+	return slices.ContainsFunc(key.steps, func(step chain.Step) bool { return !step.Parent.Live(s.net, now) })
 }
 
 // survivingRoot finds the newest ancestor of a key, since its last split or merge, whose state some member holds.
 func (s *Survey) survivingRoot(ctx context.Context, key *key) (Cause, quorum.Hash) {
-	for _, api := range append(s.reached(key.Roster), s.anchor) {
+	for _, api := range slices.Concat(s.reached(key.Roster), []string{s.anchor}, s.beside(key)) {
 		answer, err := s.nodes.Survey(ctx, api, order.Question{Describe: &key.Ref})
 		if err != nil || answer.Description == nil {
 			continue
@@ -172,6 +250,16 @@ func (s *Survey) survivingRoot(ctx context.Context, key *key) (Cause, quorum.Has
 		}
 	}
 	return Silent, quorum.Hash{}
+}
+
+// beside returns the APIs of a key's neighbours' members that have answered.
+func (s *Survey) beside(key *key) (apis []string) {
+	for _, other := range s.keys.all {
+		if other.Prefix.Neighbours(key.Prefix) {
+			apis = append(apis, s.reached(other.Roster)...)
+		}
+	}
+	return apis
 }
 
 // reached returns the APIs of the members that have answered.
@@ -212,16 +300,28 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 	needed := make(quorum.Roster, f.Present()).Quorum()
 	few := fmt.Sprintf("%d of those that are up can take the section over, and %d can fork its key or lose its mail",
 		needed, 2*needed-f.Present())
+	lostDisks := fmt.Sprintf("mail that was only on the disks that %d members have lost is lost", f.forgetful)
+	if f.Absent != 0 {
+		lostDisks += "; " + cutOff
+	}
+	mostForgot := f.forgetful+f.Absent.Len() >= f.Roster.Quorum()
 	switch f.Cause {
 	case Waiting:
+		if mostForgot {
+			return up + ", but too many have old or empty disks", "goes on with what the members hold", lostDisks
+		}
 		return up + ", but some have restarted and wait for the rest", "ends the wait for the absent", cutOff
 	case Expired:
 		if risk = cutOff; f.Absent == 0 {
 			risk = "none, unless a quorum of its members has turned hostile since"
 		}
+		if mostForgot {
+			risk = lostDisks
+		}
 		return up + ", but its key expired at " + expiry, "has the anchors confirm one successor of that key", risk
 	case Untrusted:
-		return "it serves, but the anchor's key of it has expired", "has the anchors trust its present key",
+		return "it serves, but some anchors hold only an expired key of it",
+			"has each of them trust its present key, when that anchor's operator signs",
 			"none, unless a quorum of its former members has turned hostile"
 	case NoQuorum:
 		return fmt.Sprintf("%s, and it needs %d", up, f.Roster.Quorum()), refound,
@@ -229,6 +329,8 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 	case StateLost:
 		return up + ", but all their disks are older than its key", refound,
 			"mail that came after those disks were copied is lost; " + few
+	case Stalled:
+		return up + ", but too few of them serve", "none: `lanternet status` at each member says what it waits for", ""
 	case Disputed:
 		return "its members disagree on which key is theirs",
 			"none: find out which branch is real, and name a node on it to `lanternet checkpoint`", ""

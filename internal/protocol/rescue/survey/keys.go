@@ -48,6 +48,8 @@ func newGenerations(pick func(a, b uint64) uint64) generations {
 	return generations{pick, map[address.Prefix]uint64{}, map[address.Prefix]uint64{}}
 }
 
+func newest() generations { return newGenerations(func(a, b uint64) uint64 { return max(a, b) }) }
+
 func (g *generations) add(ref chain.Ref) {
 	note := func(m map[address.Prefix]uint64, p address.Prefix) {
 		if old, ok := m[p]; ok {
@@ -63,7 +65,17 @@ func (g *generations) add(ref chain.Ref) {
 }
 
 func (g *generations) overlapping(p address.Prefix) uint64 {
-	best, found := g.under[p]
+	best, _ := g.find(p)
+	return best
+}
+
+func (g *generations) overlaps(p address.Prefix) bool {
+	_, found := g.find(p)
+	return found
+}
+
+func (g *generations) find(p address.Prefix) (best uint64, found bool) {
+	best, found = g.under[p]
 	for length := range p.Len() {
 		if generation, ok := g.at[p.Shorten(length)]; ok && found {
 			best = g.pick(best, generation)
@@ -71,14 +83,14 @@ func (g *generations) overlapping(p address.Prefix) uint64 {
 			best, found = generation, true
 		}
 	}
-	return best
+	return best, found
 }
 
 func newKeys(n *chain.Network, heads []chain.Ref) *keys {
 	k := &keys{
 		net: n, heads: map[chain.Ref]bool{}, byRef: map[chain.Ref]*key{}, seated: map[quorum.PublicKey]bool{},
 		oldest:     newGenerations(func(a, b uint64) uint64 { return min(a, b) }),
-		newest:     newGenerations(func(a, b uint64) uint64 { return max(a, b) }),
+		newest:     newest(),
 		successors: map[quorum.Hash]map[quorum.Hash]bool{},
 	}
 	for _, head := range heads {

@@ -28,6 +28,14 @@ type Remote struct {
 // AtOnce implements Nodes.
 func (Remote) AtOnce() int { return atOnce }
 
+// Pause implements Nodes.
+func (Remote) Pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
 func (r Remote) call(ctx context.Context, url string, do func(context.Context, api.Remote) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,8 @@ type Nodes interface {
 	Rescue(ctx context.Context, api string, entries []order.Entry) error
 	// AtOnce is how many calls may be under way together.
 	AtOnce() int
+	// Pause lets some time pass.
+	Pause(ctx context.Context, d time.Duration)
 }
 
 // Survey is what the nodes have said.
@@ -35,6 +38,8 @@ type Survey struct {
 	anchor string
 	nonce  quorum.Hash
 
+	ownNode quorum.PublicKey // the trusted anchor's
+	anchors []*anchorView
 	keys    *keys
 	reports map[quorum.PublicKey]*order.Report
 	apis    map[quorum.PublicKey]string // at which they were given
@@ -64,7 +69,7 @@ func Take(ctx context.Context, n *chain.Network, nodes Nodes, anchor string) (*S
 	case len(first.Heads) == 0:
 		return nil, ErrNoAnchor
 	}
-	s.keys = newKeys(n, first.Heads)
+	s.ownNode, s.keys = first.Report.Node, newKeys(n, first.Heads)
 	var claims []*claim
 	for _, head := range first.Heads {
 		claims = append(claims, &claim{head, []string{anchor}})
@@ -73,6 +78,8 @@ func Take(ctx context.Context, n *chain.Network, nodes Nodes, anchor string) (*S
 	if len(s.keys.all) < len(first.Heads) {
 		return nil, errors.New("the anchor stopped answering")
 	}
+	s.askAnchors(ctx)
+	members = append(members, s.describe(ctx, s.anchorsClaims())...)
 	for len(members) > 0 {
 		members = s.describe(ctx, s.ask(ctx, members))
 	}

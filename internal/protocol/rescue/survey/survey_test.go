@@ -21,7 +21,9 @@ type network struct {
 	silent  quorum.Seats // do not answer the operator
 	missing quorum.Seats // do not answer the other members
 	forged  quorum.Seats // have an impostor at their APIs
+	rivals  quorum.Seats // report another key of the same generation
 	waiting bool
+	forgot  bool
 }
 
 func newNetwork() *network {
@@ -31,17 +33,23 @@ func newNetwork() *network {
 
 func (*network) AtOnce() int { return 1 }
 
+func (*network) Pause(context.Context, time.Duration) {}
+
 func (*network) Rescue(context.Context, string, []order.Entry) error { return errors.ErrUnsupported }
 
 func (w *network) Survey(_ context.Context, api string, q order.Question) (order.Answer, error) {
 	census := w.Census(w.key)
 	seat := slices.IndexFunc(census.Members, func(n chain.Node) bool { return n.API == api })
-	if w.silent.Has(seat) {
+	if seat < 0 || w.silent.Has(seat) {
 		return order.Answer{}, context.DeadlineExceeded
 	}
 	answer := order.Answer{Heads: []chain.Ref{w.key.Ref}, Description: &order.Description{Key: *w.key.Key, Census: census}}
 	answer.Report = order.Report{
 		Node: w.key.Roster[seat], Key: w.key.Ref, Serving: !w.waiting, Waiting: w.waiting, Missing: w.missing,
+		Forgot: w.forgot,
+	}
+	if w.rivals.Has(seat) {
+		answer.Report.Key.ID[0]++
 	}
 	if !w.forged.Has(seat) {
 		answer.Signature = w.Network.Sign(w.Secret(answer.Report.Node), answer.Report.Digest(w.Network, q.Nonce))
@@ -71,10 +79,14 @@ func TestASurveySaysWhyASectionHasStopped(t *testing.T) {
 		"the rest wait for two": {
 			func(w *network) { w.silent, w.missing, w.waiting = lastTwo, lastTwo, true }, survey.Waiting,
 		},
-		"three are down":      {func(w *network) { w.silent, w.missing = lastThree, lastThree }, survey.NoQuorum},
-		"three are impostors": {func(w *network) { w.forged, w.missing = lastThree, lastThree }, survey.NoQuorum},
-		"three serve no API":  {func(w *network) { w.silent = lastThree }, ""},
-		"the key has expired": {func(w *network) { w.Advance(2 * w.Network.Params.Lifetime) }, survey.Expired},
+		"three are down":            {func(w *network) { w.silent, w.missing = lastThree, lastThree }, survey.NoQuorum},
+		"three are impostors":       {func(w *network) { w.forged, w.missing = lastThree, lastThree }, survey.NoQuorum},
+		"none serves":               {func(w *network) { w.waiting = true }, survey.Stalled},
+		"all have lost their disks": {func(w *network) { w.waiting, w.forgot = true, true }, survey.Waiting},
+		"three hold a rival key":    {func(w *network) { w.rivals = lastThree }, survey.Disputed},
+		"two claim a rival key":     {func(w *network) { w.rivals = lastTwo }, ""},
+		"three serve no API":        {func(w *network) { w.silent = lastThree }, ""},
+		"the key has expired":       {func(w *network) { w.Advance(2 * w.Network.Params.Lifetime) }, survey.Expired},
 	} {
 		w := newNetwork()
 		c.fault(w)

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+)
+
+// refoundedReader reads in a section that has been founded again, where drains are incomplete for some time.
+type refoundedReader struct {
+	pageReader
+	until time.Time
+}
+
+func (r refoundedReader) Drain(ctx context.Context) iter.Seq2[client.Letter, error] {
+	return func(yield func(client.Letter, error) bool) {
+		for letter, err := range r.pageReader.Drain(ctx) {
+			if !yield(letter, err) {
+				return
+			}
+		}
+		if time.Now().Before(r.until) {
+			yield(client.Letter{}, &client.RefoundedError{Until: r.until})
+		}
+	}
+}
+
+func TestARunningGatewayGoesOnAfterARefounding(t *testing.T) {
+	withUser(t, 16*LeastMailbox, func(u *user) {
+		u.use(randomKeys(10)...)
+		until := time.Now().Add(12 * time.Hour)
+		u.log.reader = refoundedReader{u.log.reader, until}
+		for len(u.acked) == 0 { // until the log has been cleaned
+			if granted := u.use(randomKeys(50)...); granted != 50 {
+				t.Fatalf("the log grants %d of 50 keys", granted)
+			}
+			u.forget(50)
+		}
+		if time.Now().After(until) {
+			t.Error("the gateway has waited until drains were complete")
+		}
+		u.isWhole()
+	})
+}
+
+// The refounding may have lost a claim that only a lost member and another copy, or an earlier run, have seen.
+func TestAGatewayThatMayLackClaimsWaitsAfterARefoundingAndIsNotReady(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		withUser(t, LeastMailbox, func(u *user) {
+			other, until := u.newLog(), time.Now().Add(time.Hour)
+			if !restarts {
+				u.check(other.read(u.ctx))
+			}
+			u.use("key")
+			other.reader = refoundedReader{other.reader, until}
+			done := make(chan error)
+			go func() { done <- other.refresh(u.ctx) }()
+			time.Sleep(time.Minute)
+			g := &Gateway{keeper: &keeper{keyLog: other}}
+			if err := g.checkReady(); !errors.Is(err, errLogUnread) {
+				t.Errorf("its readiness is %v", err)
+			}
+			if u.check(<-done); time.Now().Before(until) || other.unreadable.Load() != nil {
+				t.Error("it has not waited, or still says that it does")
+			}
+		})
+	}
+}
