@@ -186,12 +186,13 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 		runs  int
 		fault func(*operators)
 	}{
-		{"RestartBesideTheDead", survey.Waiting, 4, func(o *operators) {
+		// Two may sign before the key expires, and then it takes three more. See journal/bugs/RS2.md.
+		{"RestartBesideTheDead", survey.Waiting, 5, func(o *operators) {
 			dead := o.ordinary("00")[:2]
 			crashAll(dead)
 			o.Kill(slices.DeleteFunc(o.members("00"), func(n *Node) bool { return n.gone })...).For(time.Second)
 		}},
-		{"AllButOneLoseTheirDisks", survey.Waiting, 4, func(o *operators) { o.wipe(o.members("00")[1:]...) }},
+		{"AllButOneLoseTheirDisks", survey.Waiting, 5, func(o *operators) { o.wipe(o.members("00")[1:]...) }},
 		{"OffForANight", survey.Expired, 3, func(o *operators) {
 			off := o.PowerOff(append(o.members("00"), o.members("11")...)...)
 			o.hours(8)
