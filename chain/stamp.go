@@ -125,6 +125,16 @@ func (t *Terms) Enough(signers quorum.Roster) bool {
 	return len(slices.DeleteFunc(t.Signers(), absent)) >= t.Threshold
 }
 
+// StampsEnd returns when the stamps of one of n's revisions stop counting. The latest one's do at its expiry.
+// An earlier one's count for the whole overlap that its successors give, in which its anchors hand their logs over.
+func (n *Network) StampsEnd(t *Terms) time.Time {
+	ends := []time.Time{slices.MaxFunc([]time.Time{t.Expires, n.Latest().Expires}, time.Time.Compare)}
+	for _, later := range n.revisions[t.Number:] {
+		ends = append(ends, later.Retires)
+	}
+	return slices.MinFunc(ends, time.Time.Compare)
+}
+
 // tenure says for how long the signers of a stamp are enough of the anchors.
 type tenure struct {
 	until    time.Time
@@ -141,7 +151,7 @@ func (s *Stamp) tenure(n *Network) (t tenure) {
 			continue
 		}
 		t.revision = n.revisions[i].Number
-		if end := n.Ends(n.revisionIDs[i]); end.After(t.until) {
+		if end := n.StampsEnd(&n.revisions[i].Terms); end.After(t.until) {
 			t.until = end
 		}
 	}

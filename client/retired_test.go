@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // tellRevisions has each proof come with a page of revisions, as a node's does.
@@ -58,6 +59,54 @@ func TestAReceiptOfRetiredAnchorsIsStampedAgain(t *testing.T) {
 		}
 		t.Run(after.String(), func(t *testing.T) { inWorld(t, test) })
 	}
+}
+
+// The stamp is older than its anchors' retirement, but the revision was drafted from heads that lack it.
+func TestAStampThatHasEndedWithoutASealIsMadeAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.open(client.Config{Secret: alice()})
+		d := w.receipt(c, "hello")
+		w.check(c.Complete(w.within(time.Minute), d))
+		had := d.Stamp
+		time.Sleep(time.Second)
+		w.grow(func(b *chaintest.Builder) { b.Revise(b.NewAnchors) })
+		w.editAnswers(func(request call.Request, event call.Event) call.Event {
+			if _, stamped := event.(call.Stamped); stamped {
+				return call.Refused{Reason: mail.ErrUnavailable}
+			}
+			return w.tellRevisions(request, event)
+		})
+		if err := c.Stamp(w.within(time.Minute), d); err == nil || d.Stamp != had {
+			w.Errorf("with the anchors down it must keep the stamp, whose seal may yet come: %v", err)
+		}
+		w.finding(d, w.chain.Network)
+		w.editAnswers(w.tellRevisions)
+		w.check(c.Stamp(w.within(time.Minute), d))
+		if got := w.finding(d, w.chain.Network); !got.Expiry.Equal(w.chain.Network.Latest().Expires) {
+			w.Errorf("it is proof until %v", got.Expiry)
+		}
+	})
+}
+
+func TestReceiptsOfTwoKeysThatShareAVoidStampAreBothMended(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.open(client.Config{Secret: alice()})
+		first := w.receipt(c, "first")
+		w.grow(func(b *chaintest.Builder) {
+			b.Renew(chain.Trusted{Key: first.Key, Ref: first.Receipt.Attestation.Key})
+		})
+		second := w.receipt(c, "second")
+		if first.Receipt.Attestation.Key == second.Receipt.Attestation.Key {
+			w.Fatal("the receipts have one key, so the test shows nothing")
+		}
+		drafted := chain.Millis(time.Now())
+		w.check(c.Stamp(w.within(time.Minute), first, second))
+		w.grow(func(b *chaintest.Builder) { b.Revise(b.NewAnchors, func(t *chain.Terms) { t.Retires = drafted }) })
+		w.editAnswers(w.tellRevisions)
+		w.check(c.Stamp(w.within(time.Minute), first, second))
+		w.wantStamped(first, w.chain.Network)
+		w.wantStamped(second, w.chain.Network)
+	})
 }
 
 func TestAnOverlapEndsBetweenACheckpointAndItsStamp(t *testing.T) {

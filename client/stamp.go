@@ -86,9 +86,22 @@ func (d *Dossier) unsealed() *chain.Timestamp {
 	return &chain.Timestamp{Stamp: d.Stamp.Stamp, Restamp: d.Stamp.Restamp}
 }
 
-// NeedsStamp reports whether d has no stamp, or one that was made too late: after the anchors that signed the
-// stamp, or those that signed the checkpoint, were retired. Nobody may have known of that revision yet.
+// NeedsStamp reports whether d has no good stamp, or one that has ended while there is time for another.
 func (d *Dossier) NeedsStamp(n *chain.Network) bool {
+	if d.unstamped(n) {
+		return true
+	}
+	now, end := time.Now(), d.Stamp.Stamp.Ends(n)
+	if now.Before(end) || d.expiredAt(n, now) || n.Latest().Expired(now) {
+		return false
+	}
+	dating, err := d.Stamp.Check(n, d.digest(n))
+	return err == nil && !now.Before(dating.Until)
+}
+
+// unstamped reports whether d has no stamp, or one that was made too late: after the anchors that signed the
+// stamp, or those that signed the checkpoint, were retired. Nobody may have known of that revision yet.
+func (d *Dossier) unstamped(n *chain.Network) bool {
 	if d.Stamp == nil {
 		return true
 	}
@@ -131,12 +144,13 @@ func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
 // stampAll gives each of some receipts the stamp or the seal that it lacks.
 func stampAll(ctx context.Context, c *Client, dossiers []*Dossier) error {
 	n := c.revised(slices.MaxFunc(dossiers, func(a, b *Dossier) int { return len(a.Revisions) - len(b.Revisions) }).Revisions)
-	stamped := slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return d.NeedsStamp(n) })
-	_, err := eachGroup(ctx, groupBy(stamped, c.needOf), c.fetchSeal)
+	stamped := slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return d.unstamped(n) })
+	_, err := eachGroup(ctx, groupBy(stamped, c.stampOf), c.fetchSeal)
+	defer keepEndedStamps(c.revised(nil), stamped)()
 	for range stampRounds {
 		n = c.revised(nil)
 		dossiers = slices.DeleteFunc(slices.Clone(dossiers), func(d *Dossier) bool { return !d.NeedsStamp(n) })
-		ready, failure := eachGroup(ctx, groupBy(dossiers, c.needOf), c.readyToStamp)
+		ready, failure := eachGroup(ctx, groupBy(dossiers, c.proofOf), c.readyToStamp)
 		dossiers, err = ready, errors.Join(err, failure)
 		for batch := range slices.Chunk(dossiers, stampBatch) {
 			if failure := c.stampBatch(ctx, batch); failure != nil {
@@ -148,6 +162,24 @@ func stampAll(ctx context.Context, c *Client, dossiers []*Dossier) error {
 		return ErrTooLate
 	}
 	return err
+}
+
+// keepEndedStamps returns a function that puts back each stamp that has ended, unless another has replaced it.
+// Its seal may yet come.
+func keepEndedStamps(n *chain.Network, dossiers []*Dossier) (putBack func()) {
+	before := map[*Dossier]Dossier{}
+	for _, d := range dossiers {
+		if !d.unstamped(n) {
+			before[d] = *d
+		}
+	}
+	return func() {
+		for d, was := range before {
+			if d.Stamp == nil {
+				*d = was
+			}
+		}
+	}
 }
 
 // eachGroup serves the groups side by side, and returns the dossiers of those that have succeeded.
@@ -183,12 +215,14 @@ func groupBy(dossiers []*Dossier, needOf func(*Dossier) quorum.Hash) [][]*Dossie
 	return slices.Collect(maps.Values(groups))
 }
 
-// needOf names what Stamp fetches for a dossier: the proof of one key, or the seal of one stamp.
-func (c *Client) needOf(d *Dossier) quorum.Hash {
-	switch {
-	case d.Stamp != nil:
-		return d.Stamp.Stamp.ID(c.network, d.digest(c.network))
-	case len(d.Pages) > 0:
+// stampOf names the stamp whose seal a dossier needs.
+func (c *Client) stampOf(d *Dossier) quorum.Hash {
+	return d.Stamp.Stamp.ID(c.network, d.digest(c.network))
+}
+
+// proofOf names the proof with which a dossier is to be stamped: its own if that has had no stamp yet, or its key's.
+func (c *Client) proofOf(d *Dossier) quorum.Hash {
+	if d.Stamp == nil && len(d.Pages) > 0 {
 		return d.digest(c.network)
 	}
 	return d.Receipt.Attestation.Key.ID

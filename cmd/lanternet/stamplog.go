@@ -153,9 +153,10 @@ func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft
 	case draft.SameAnchors(network.Latest()):
 		a.progress("too few anchors answer, so some stamps stay unsealed until the next revision")
 	case !s.abandon:
-		const text = "sealing every stamp takes the logs of %s, and unsealed receipt files end with their anchors"
+		const text = "sealing every stamp takes the whole logs of %s, and unsealed receipt files end with their anchors"
 		return fail(exitUnreachable, fmt.Errorf(text, count(short, "more anchor")),
-			"start them, or give --stamps on a machine that is offline, or --abandon-stamps if they are lost for good")
+			"start all anchors, and wait until `lanternet network stamps` exits with 0; "+
+				"give --stamps on a machine that is offline, or --abandon-stamps if they are lost for good")
 	}
 	return nil
 }

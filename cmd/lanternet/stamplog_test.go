@@ -46,9 +46,12 @@ func TestNetworkStampsWaitsForWhatAnAnchorNeedsOrCanGet(t *testing.T) {
 func TestALogThatIsBeingRestoredIsSealedButDoesNotCount(t *testing.T) {
 	b := chaintest.New(chaintest.Config{})
 	b.Revise(func(t *chain.Terms) { t.Anchors, t.Threshold = t.Anchors[:1], 1 })
-	reports := stamplog.Reports{{Revision: 2, State: call.LogRestoring, Head: chain.LogHead{Size: 2}}}
-	reports[0].Anchor.Key = b.Network.Latest().Anchors[0].Signer
-	if heads, short := reports.Heads(b.Network, b.Now); len(heads) != 1 || short != 1 {
-		t.Errorf("it seals %v, and is %d short", heads, short)
+	// The last two have yet to get the restamps of the change before, which no later revision can seal.
+	for _, state := range []call.LogState{call.LogRestoring, call.LogClosing, call.LogAwaitingClosed} {
+		reports := stamplog.Reports{{Revision: 2, State: state, Head: chain.LogHead{Size: 2}}}
+		reports[0].Anchor.Key = b.Network.Latest().Anchors[0].Signer
+		if heads, short := reports.Heads(b.Network, b.Now); len(heads) != 1 || short != 1 {
+			t.Errorf("in state %d it seals %v, and is %d short", state, heads, short)
+		}
 	}
 }

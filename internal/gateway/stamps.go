@@ -67,7 +67,7 @@ type keptReceipt struct {
 	key     string
 	was     []byte
 	dossier *client.Dossier
-	again   bool // it needs a stamp, and may yet get one
+	again   bool // it is not whole, and may yet become so
 }
 
 // unstamped returns the first places in that bucket, and their receipts.
@@ -174,31 +174,47 @@ func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
 	if err != nil || len(places) == 0 {
 		return 0, err
 	}
-	receipts = slices.DeleteFunc(receipts, func(kept keptReceipt) bool { return !kept.dossier.NeedsStamp(n) })
-	var live, lapsed []*client.Dossier
-	for _, kept := range receipts {
-		if hasLapsed(n, kept.dossier) {
-			lapsed = append(lapsed, kept.dossier)
-		} else {
-			live = append(live, kept.dossier)
-		}
-	}
+	receipts = slices.DeleteFunc(receipts, func(kept keptReceipt) bool { return isWhole(n, kept.dossier) })
 	ctx, cancel := context.WithTimeout(ctx, batchTime)
 	defer cancel()
-	stamping, renewing := g.client.Stamp(ctx, live...), g.client.Renew(ctx, lapsed...)
+	stamping := g.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool {
+		return !hasExpired(n, d) || !d.NeedsStamp(n) // Founders can be asked at any time.
+	})...)
+	lapsed := dossiersOf(receipts, func(d *client.Dossier) bool { return hasLapsed(n, d) })
+	renewing := g.client.Renew(ctx, lapsed...)
 	unanswered := ctx.Err() != nil || errors.Is(renewing, context.DeadlineExceeded)
-	n = g.network()
+	err = errors.Join(stamping, renewing)
 	for i, kept := range receipts {
 		hopeless := !unanswered && slices.Contains(lapsed, kept.dossier)
-		receipts[i].again = !hopeless && kept.dossier.NeedsStamp(n)
+		receipts[i].again = err != nil && !hopeless && !isWhole(n, kept.dossier)
 	}
-	return len(places), errors.Join(stamping, renewing, g.mustSave(g.journal.keepStamps(n, places, receipts)))
+	return len(places), errors.Join(err, g.mustSave(g.journal.keepStamps(n, places, receipts)))
 }
 
-// hasLapsed reports whether a receipt's key has expired, and no stamp has come in time.
-func hasLapsed(n *chain.Network, d *client.Dossier) bool {
-	return (d.Key == nil || !time.Now().Before(d.Key.Expiry(n))) && d.NeedsStamp(n)
+func dossiersOf(receipts []keptReceipt, which func(*client.Dossier) bool) (dossiers []*client.Dossier) {
+	for _, kept := range receipts {
+		if which(kept.dossier) {
+			dossiers = append(dossiers, kept.dossier)
+		}
+	}
+	return dossiers
 }
+
+// isWhole reports whether a receipt has all that may be out of reach later: its stamp, and its founders' proofs.
+func isWhole(n *chain.Network, d *client.Dossier) bool {
+	if d.NeedsStamp(n) {
+		return false
+	}
+	_, err := d.Verify(n)
+	return !errors.Is(err, client.ErrUnprovenFounders)
+}
+
+func hasExpired(n *chain.Network, d *client.Dossier) bool {
+	return d.Key == nil || !time.Now().Before(d.Key.Expiry(n))
+}
+
+// hasLapsed reports whether only a renewal can still make a receipt whole.
+func hasLapsed(n *chain.Network, d *client.Dossier) bool { return hasExpired(n, d) && !isWhole(n, d) }
 
 // complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.
 func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
@@ -213,6 +229,6 @@ func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossi
 	if err != nil || dossier.Stamp == had && len(dossier.Founders) == proofs {
 		return err
 	}
-	kept := keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier, again: dossier.NeedsStamp(n)}
+	kept := keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier, again: !isWhole(n, dossier)}
 	return g.mustSave(g.journal.keepStamps(n, nil, []keptReceipt{kept}))
 }

@@ -77,6 +77,9 @@ func Decode(n *chain.Network, encoded []byte) (reports Reports, err error) {
 	return reports, nil
 }
 
+// incomplete are the states of a log that may lack its owner's stamps, or the restamps of the former anchors' logs.
+var incomplete = []call.LogState{call.LogRestoring, call.LogClosing, call.LogAwaitingClosed}
+
 // Heads returns what the next revision is to seal, and how many more anchors must report before that is every stamp.
 // A threshold of anchors has logged each stamp, so fewer than a threshold may be missing.
 // A report from before the latest revision is missing too, since it lacks all that was logged under that revision.
@@ -86,7 +89,7 @@ func (rs Reports) Heads(n *chain.Network, now time.Time) (heads []chain.LogHead,
 	for _, anchor := range terms.Anchors {
 		r := rs.Of(anchor)
 		sound := r != nil && r.Revision >= terms.Number && stamp.Plausible(n, terms, r.Head, now)
-		if !sound || r.State == call.LogRestoring {
+		if !sound || slices.Contains(incomplete, r.State) {
 			missing++
 		}
 		if sound && r.Head.Size > 0 {

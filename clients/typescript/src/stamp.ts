@@ -2,7 +2,7 @@
 
 import type { Network } from "./network.js";
 import { signedBy } from "./quorum.js";
-import { endOf, Endorsement, latest, type Terms } from "./revision.js";
+import { Endorsement, latest, type Terms } from "./revision.js";
 import {
   type Decoded, digest, Hash, type Hex, lastTime, list, must, optional, Signature, struct, time,
 } from "./wire.js";
@@ -46,9 +46,15 @@ const backersOf = (network: Network, { cosignatures }: Stamp) => network.revisio
 
 export const timeOf = ({ cosignatures }: Stamp): number => Math.max(...cosignatures.map(({ time }) => time));
 
+/** A revision's stamps count for the whole overlap that its successors give, even beyond its own expiry. */
+function stampsEnd(network: Network, { number, expires }: Terms): number {
+  const later = network.revisions.filter((each) => each.number > number);
+  return Math.min(Math.max(expires, latest(network).expires), ...later.map(({ retires }) => retires));
+}
+
 /** Returns when a stamp's signers stop counting, or 0 if they never did. It checks no signature. */
 export const stampEnd = (network: Network, stamp: Stamp): number =>
-  Math.max(0, ...backersOf(network, stamp).map((revision) => endOf(network, revision)));
+  Math.max(0, ...backersOf(network, stamp).map((revision) => stampsEnd(network, revision)));
 
 /** Returns a stamp's ID, its time, its end and the last revision that backs it, or throws an InvalidError. */
 function checkStamp(network: Network, leaf: Hex, stamp: Stamp) {

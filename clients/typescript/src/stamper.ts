@@ -34,10 +34,8 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
     return ends.every((end) => end === 0 || timeOf(stamp) < end);
   }
 
-  function needsCheckpoint(): boolean {
-    const keyLives = key !== undefined && Date.now() < key.birth + verifier.network.lifetime;
-    return keyLives && Date.now() >= anchorsEnd(verifier.network, dossier);
-  }
+  const keyLives = () => key !== undefined && Date.now() < key.birth + verifier.network.lifetime;
+  const needsCheckpoint = () => keyLives() && Date.now() >= anchorsEnd(verifier.network, dossier);
 
   function check(timestamp?: Timestamp): void {
     const finding = checkDated(verifier.network, receipt!, dossier, timestamp, possessions);
@@ -55,7 +53,9 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
     const answer = await api.stamp(source, digest(), latest(verifier.network).id, signal);
     verifier.revise(answer.revisions);
     checkLogged(verifier.network, digest(), answer.stamp, Date.now());
-    return { stamp: answer.stamp.stamp, restamp: undefined, seal: undefined };
+    const made = { stamp: answer.stamp.stamp, restamp: undefined, seal: undefined };
+    must(counts(made), "the anchors were retired before the stamp was made");
+    return made;
   }
 
   async function seal(had: Timestamp, source: string, signal: AbortSignal): Promise<Timestamp> {
@@ -92,10 +92,14 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
     must(unproven.length === 0 || ++unreached >= maxDenials, "the member reaches too few founders");
     if (tooLate) return file;
     best = await (best && counts(best) ? seal(best, source, signal) : stamp(source, signal));
-    must(counts(best), "the anchors were retired before the stamp was made");
-    const { network } = verifier;
-    must(until(best) >= latest(network).expires || ++denials >= maxDenials, "the member has no seal for the stamp");
+    const { expires } = latest(verifier.network);
+    must(until(best) >= expires || ++denials >= maxDenials, "the member has no seal for the stamp");
     if (sealedByRival && until(best) < lastTime) return file; // which is worth more to the rival's holders
+    if (until(best) <= Date.now() && Date.now() < expires && keyLives()) {
+      best = undefined; // It does not cover the new checkpoint, which the next member goes on from.
+      best = await stamp(source, signal);
+    }
+    const { network } = verifier;
     return fileOf(network, { ...dossier, revisions: network.revisions.slice(1) }, best, file);
   };
 }

@@ -77,26 +77,53 @@ func closings(all []*peer.ClosedLog, revision uint64, owner quorum.PublicKey) (h
 	return heads
 }
 
+// signerUnder returns the key with which the node was an anchor under some terms. It may have another by now.
+func signerUnder(e *env.Env, t *chain.Terms) (signer quorum.PublicKey, named bool) {
+	if e.Anchor != nil && t.Signers().Has(e.Anchor.Public()) {
+		return e.Anchor.Public(), true
+	}
+	anchor, named := t.AnchorAt(e.Self.Key)
+	return anchor.Signer, named
+}
+
+// isOwn reports whether the node has closed a log.
+func isOwn(e *env.Env, m *peer.ClosedLog) bool {
+	return slices.ContainsFunc(allTerms(e.Net), func(t *chain.Terms) bool {
+		self, named := signerUnder(e, t)
+		return named && t.Number == m.Revision && self == m.Owner.Key
+	})
+}
+
+// sign uses the node's key if the anchor's key of those terms has been replaced.
+func (c *closer) sign(under *chain.Terms, m *peer.ClosedLog) {
+	digest := closedDigest(c.env.Net, m)
+	m.Owner = endorse(c.env, digest)
+	if self, _ := signerUnder(c.env, under); self != m.Owner.Key {
+		m.Owner = chain.Endorsement{Key: self, Signature: c.env.Sign(digest)}
+	}
+}
+
 func (c *closer) keep(m *peer.ClosedLog) {
 	name := closedName(c.env.Net, m)
 	c.env.Store.Put(recordKey(closedRecord, name[:]), wire.Encode(m))
 }
 
 // done reports whether this anchor has closed its present log after a revision, or may close no more.
-func (c *closer) done(revision uint64) bool {
-	heads := closings(closedLogs(c.env), revision, c.env.Anchor.Public())
+func (c *closer) done(revision uint64, self quorum.PublicKey) bool {
+	heads := closings(closedLogs(c.env), revision, self)
 	whole := func(h chain.LogHead) bool { return h.Size >= c.own.number(reopenRecord) && c.own.startsWith(h) }
 	return len(heads) >= maxClosings || slices.ContainsFunc(heads, whole)
 }
 
 // due returns the revisions for which this anchor has yet to close its log, and still can.
 func (c *closer) due() []*chain.Terms {
-	n, self := c.env.Net, c.env.Anchor.Public()
+	n := c.env.Net
 	return slices.DeleteFunc(beforeChanges(n), func(t *chain.Terms) bool {
 		if next := n.Revisions()[t.Number-1]; c.own.size() == 0 && len(next.Logs) > 0 {
 			return true // The network has had stamps, so this log is lost, and must not stand in for another.
 		}
-		return !t.Signers().Has(self) || !c.env.Now.Before(n.Ends(t.ID(n))) || c.done(t.Number)
+		self, named := signerUnder(c.env, t)
+		return !named || !c.env.Now.Before(n.StampsEnd(t)) || c.done(t.Number, self)
 	})
 }
 
@@ -114,7 +141,7 @@ func (c *closer) close() {
 		c.waiting = false
 		for i := 0; i < len(due) && stamp != nil; i++ {
 			closed := &peer.ClosedLog{Revision: due[i].Number, Head: head, Stamp: stamp.Stamp}
-			closed.Owner = endorse(c.env, closedDigest(c.env.Net, closed))
+			c.sign(due[i], closed)
 			c.keep(closed)
 			for _, anchor := range c.env.Net.Latest().Anchors {
 				c.env.Promise(anchor.Contact, closed)
@@ -152,8 +179,7 @@ func (c *closer) take(m *peer.ClosedLog) bool {
 	i := slices.IndexFunc(changes, func(t *chain.Terms) bool { return t.Number == m.Revision })
 	heads := closings(closedLogs(c.env), m.Revision, m.Owner.Key)
 	// An anchor that has lost its disk may close once too often before it gets the others back.
-	own := c.env.Anchor != nil && m.Owner.Key == c.env.Anchor.Public()
-	full := len(heads) >= maxClosings && !own
+	full := len(heads) >= maxClosings && !isOwn(c.env, m)
 	if i < 0 || full || slices.Contains(heads, m.Head) {
 		return false
 	}
@@ -167,10 +193,12 @@ func (c *closer) take(m *peer.ClosedLog) bool {
 
 func (c *closer) check(under *chain.Terms, m *peer.ClosedLog) error {
 	n := c.env.Net
-	if !under.Signers().Has(m.Owner.Key) || !n.Signed(m.Owner.Key, closedDigest(n, m), m.Owner.Signature) {
+	signed := func(key quorum.PublicKey) bool { return n.Signed(key, closedDigest(n, m), m.Owner.Signature) }
+	seat := under.Signers().Seat(m.Owner.Key)
+	if seat < 0 || !signed(m.Owner.Key) && !signed(under.Anchors[seat].Key) {
 		return errors.New("no anchor of its revision has signed it")
 	}
-	if !Plausible(n, under, m.Head, c.env.Now) || !m.Stamp.Time().Before(n.Ends(under.ID(n))) {
+	if !Plausible(n, under, m.Head, c.env.Now) || !m.Stamp.Time().Before(n.StampsEnd(under)) {
 		return errors.New("it is too long, or was stamped too late")
 	}
 	_, err := (&chain.Timestamp{Stamp: m.Stamp}).Check(n, m.Head.Root)

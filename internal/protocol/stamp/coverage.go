@@ -52,7 +52,7 @@ func (c coverage) awaitsClosed() bool {
 	terms := allTerms(e.Net)
 	for i, next := range terms[1:] {
 		last := terms[i]
-		closable := !last.SameAnchors(next) && e.Now.Before(e.Net.Ends(last.ID(e.Net)))
+		closable := !last.SameAnchors(next) && e.Now.Before(e.Net.StampsEnd(last))
 		if closable && !enough(last, len(c.closed(last))) {
 			return true
 		}

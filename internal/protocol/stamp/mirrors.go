@@ -45,15 +45,11 @@ func (ms *mirrors) remind() {
 
 // receive takes a sole anchor's message, and reports whether the sender is one.
 func (ms *mirrors) receive(from quorum.PublicKey, message peer.Message) bool {
-	var m *mirror
-	for _, other := range ms.all { // the last, since a node may have been given a new anchor's key
-		if other.owner.Key == from {
-			m = other
-		}
-	}
-	if m == nil {
+	i := slices.IndexFunc(ms.all, func(m *mirror) bool { return m.owner.Key == from })
+	if i < 0 {
 		return false
 	}
+	m := ms.all[i]
 	answer := false
 	switch message := message.(type) {
 	case *peer.LogSegment:

@@ -11,12 +11,14 @@ import (
 )
 
 // soleAnchors returns each anchor that is the only one of a revision that still counts, at its latest contact.
+// A node is listed only with its last anchor's key, since a mirror's messages do not say which log they mean.
 func soleAnchors(e *env.Env) (sole []chain.Anchor) {
 	for _, t := range allTerms(e.Net) {
 		for _, anchor := range t.Anchors {
 			if i := slices.IndexFunc(sole, func(a chain.Anchor) bool { return a.Signer == anchor.Signer }); i >= 0 {
 				sole[i] = anchor
-			} else if len(t.Anchors) == 1 && (t.Number == e.Net.Latest().Number || e.Now.Before(e.Net.Ends(t.ID(e.Net)))) {
+			} else if len(t.Anchors) == 1 && (t.Number == e.Net.Latest().Number || e.Now.Before(e.Net.StampsEnd(t))) {
+				sole = slices.DeleteFunc(sole, func(a chain.Anchor) bool { return a.Key == anchor.Key })
 				sole = append(sole, anchor)
 			}
 		}

@@ -22,6 +22,17 @@ const unsealedFor = chain.RevisionLifetime + chain.RevisionNotice
 type recovery struct {
 	env *env.Env
 	own ownLog
+	// since is just before the last stamp that the log had at the start.
+	since time.Time
+	begun map[quorum.PublicKey]bool // since the start, by signer
+}
+
+func newRecovery(e *env.Env, own ownLog) recovery {
+	r := recovery{env: e, own: own, begun: map[quorum.PublicKey]bool{}}
+	if size := own.size(); size > 0 {
+		r.since = timer.Earlier(own.entry(0, size).Latest, e.Now).Add(-2 * timely(e.Net))
+	}
+	return r
 }
 
 // progress is how far the anchor has read another's log. It is stored, so that a second restart skips nothing.
@@ -68,7 +79,7 @@ func (l ownLog) put(stamp peer.LoggedID) {
 func (l ownLog) noteRecovered(stamp peer.LoggedID) {
 	l.env.Cause.Useful = true
 	for _, closed := range closedLogs(l.env) {
-		if closed.Owner.Key == l.env.Anchor.Public() && !stamp.Time.After(closed.Stamp.Time()) {
+		if isOwn(l.env, closed) && !stamp.Time.After(closed.Stamp.Time()) {
 			l.env.Store.Put(recordKey(reopenRecord), ordered(l.size()))
 		}
 	}
@@ -100,17 +111,31 @@ func (r recovery) save(source chain.Anchor, p progress) {
 	r.env.Store.Put(recordKey(progressRecord, source.Signer[:]), wire.Encode(&p))
 }
 
-// begin notes that each other anchor is to be read from just before the last stamp that this one has.
+// begin notes that each other anchor is to be read, once in this run. The node may
+// have started from an old network file, and learn only from a revision who those are.
 func (r recovery) begin() {
-	var since time.Time
-	if size := r.own.size(); size > 0 {
-		since = timer.Earlier(r.own.entry(0, size).Latest, r.env.Now).Add(-2 * timely(r.env.Net))
-	}
+	since := timer.Later(r.since, r.appointed())
 	for _, source := range r.others() {
-		if p := r.load(source); !p.reading {
+		if p := r.load(source); !p.reading && !r.begun[source.Signer] {
 			r.save(source, progress{peer.LoggedID{Time: since}, true, p.taken})
 		}
+		r.begun[source.Signer] = true
 	}
+}
+
+// appointed returns a time before the node was first an anchor, so that a new one does not copy a year of stamps.
+func (r recovery) appointed() time.Time {
+	const clockSlack = 24 * time.Hour // of the machine that drafted the revision
+	for _, t := range allTerms(r.env.Net) {
+		if _, named := signerUnder(r.env, t); !named {
+			continue
+		}
+		if drafted := t.Expires.Add(-chain.RevisionLifetime - clockSlack); drafted.Before(r.env.Now) {
+			return drafted
+		}
+		break
+	}
+	return time.Time{}
 }
 
 // ask asks each anchor that has yet to be read to its end, and reports whether there was one.

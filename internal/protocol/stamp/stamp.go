@@ -71,9 +71,9 @@ func New(e *env.Env, section Section) *Service {
 	s.primary = &primary{env: e, section: section, own: own, synced: map[quorum.PublicKey]*peer.Mirrored{}}
 	s.notary, s.archive = newNotary(e, own, s.primary), &archive{env: e, section: section, own: own}
 	s.closer = &closer{env: e, own: own, uplink: s.leader}
-	s.recovery = recovery{e, own}
+	s.recovery = newRecovery(e, own)
 	if inOffice(e) && len(s.recovery.others()) > 0 {
-		s.recovery.begin()
+		s.beginRecovery()
 		e.Set(&s.syncing, 0, s.sync)
 	}
 	if s.replicating() {
@@ -228,8 +228,15 @@ func (s *Service) Changed() {
 	}
 	s.revision = latest
 	s.mirrors.update()
+	s.beginRecovery()
 	if s.env.Anchor != nil {
 		s.sync()
+	}
+}
+
+func (s *Service) beginRecovery() {
+	if inOffice(s.env) {
+		s.recovery.begin()
 	}
 }
 
@@ -283,7 +290,7 @@ func (s *Service) syncArchive() {
 		all = append(all, departed.Contact)
 	}
 	if former != nil {
-		if _, counts := n.InForce(s.env.Now, former.ID(n)); counts {
+		if s.env.Now.Before(n.StampsEnd(former)) {
 			anchors = all
 		}
 		s.closer.ask(anchors[s.env.Rand.IntN(len(anchors))])

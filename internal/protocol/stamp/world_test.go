@@ -96,7 +96,7 @@ func (w *world) add(self chain.Contact, anchor *quorum.Secret) *node {
 
 func (w *world) start(n *node, self chain.Contact, anchor *quorum.Secret, store kv.Store) {
 	n.Service = New(&env.Env{
-		Net: w.Network, Anchor: anchor, Self: self, Store: store, Now: w.Now,
+		Net: w.Network, Secret: w.Secret(self.Key), Anchor: anchor, Self: self, Store: store, Now: w.Now,
 		Rand: rand.New(rand.NewChaCha8(self.Key)), Log: slog.New(slog.DiscardHandler),
 	}, w)
 }
