@@ -118,7 +118,8 @@ func known(e *stream.Entry, ack *mail.Ack) bool {
 }
 
 // Acknowledged takes an acknowledgement that another member has passed on. A coordinator may still be
-// holding that mail back from this node, so an early one gets a second try. After that it is left to repair.
+// holding that mail back from this node, so an early one gets a second try. After that the node is behind, and
+// would serve the mail before the acknowledgement until it has caught up.
 func (mb *Mailbox) Acknowledged(from quorum.PublicKey, m *peer.Release) {
 	if m.Ack == nil || m.Ack.Stream != m.Stream || !mb.Trust.Kin(from, mb.Atlas.Own().Prefix) {
 		return
@@ -135,8 +136,8 @@ func (mb *Mailbox) Acknowledged(from quorum.PublicKey, m *peer.Release) {
 	}
 	mb.Env.Set(timer, 2*earlyFor, func() {
 		mb.earlyAcks.Release(hold)
-		if mb.Atlas.Own().Prefix.Contains(ack.Stream.Recipient) {
-			mb.tryAck(ack)
+		if mb.Atlas.Own().Prefix.Contains(ack.Stream.Recipient) && !mb.tryAck(ack) {
+			mb.Repair.Nudge()
 		}
 	})
 }
