@@ -145,6 +145,36 @@ func (a *Accounts) MoveCursors(s mail.Stream) {
 	}
 }
 
+// migrateParts makes cursors of an inbox's parts, also of those under a list to which devices have since been added.
+// A list that has since lost a device cannot be found, since only its hash is left.
+func (a *Accounts) migrateParts(e *stream.Entry) {
+	a.MoveCursors(e.Stream)
+	list := a.devices.lists[e.Stream.Recipient]
+	if list == nil || len(list.Devices) > mail.MaxDevices {
+		return
+	}
+	for _, part := range e.Parts {
+		for _, places := range choose(list.Places(), int(part.Device.Of)) {
+			if mail.ListVersion(a.ledger.Network(), places) == part.Device.List {
+				a.ledger.MoveCursor(&part, places)
+			}
+		}
+	}
+}
+
+// choose returns each way to take so many of some places, in their order.
+func choose(places []mail.DeviceKey, count int) (ways [][]mail.DeviceKey) {
+	if count == 0 {
+		return [][]mail.DeviceKey{nil}
+	}
+	for i := count - 1; i < len(places); i++ {
+		for _, before := range choose(places[:i], count-1) {
+			ways = append(ways, append(before, places[i]))
+		}
+	}
+	return ways
+}
+
 // countAhead adds an inbox's cursors to the counts, or with a sign of -1 takes them off.
 func (a *Accounts) countAhead(e *stream.Entry, sign int64) {
 	for i := range e.Cursors {

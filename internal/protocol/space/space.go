@@ -121,7 +121,7 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 		a.noteRule(e)
 	}
 	for _, e := range shared { // up to disk format 6 there were only parts
-		a.MoveCursors(e.Stream)
+		a.migrateParts(e)
 		a.charge(e, ledger.Get(mail.Inbox, e.Stream))
 	}
 	return a

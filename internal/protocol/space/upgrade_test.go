@@ -10,32 +10,39 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// One of two devices has acknowledged two letters in a store of disk format 6. A third device may have been added since.
+// The phone is the device with the key 3. It has acknowledged two letters in a store of disk format 6, under some list.
 func TestAPartUnderAnEarlierListGetsACursor(t *testing.T) {
-	passed := func(devices byte) int64 {
+	listing := func(key byte) mail.DeviceRule {
+		return mail.DeviceRule{Kind: mail.DeviceListed, Key: mail.DeviceKey{key}}
+	}
+	passed := func(then, now []byte) int64 {
 		source, destination := deliverytest.Sections(t, 5)
 		n, bob := destination[0], destination.Identity("bob")
-		var rules []mail.DeviceRule
-		for i := range devices {
-			rules = append(rules, mail.DeviceRule{Kind: mail.DeviceListed, Key: mail.DeviceKey{i + 1}})
-			s := mail.Stream{Sender: bob.Public(), Recipient: mail.AddressOf(bob.Public()), Nonce: [8]byte{7: i}}
+		for _, key := range now {
+			s := mail.Stream{Sender: bob.Public(), Recipient: mail.AddressOf(bob.Public()), Nonce: [8]byte{7: key}}
 			copy(s.Nonce[:], mail.RuleNonce)
-			rule, head := mail.NewMessage(n.Env.Net, bob, s, mail.Position{}, rules[i].Payload())
+			rule, head := mail.NewMessage(n.Env.Net, bob, s, mail.Position{}, listing(key).Payload())
 			n.Store(mail.Inbox, deliverytest.Mail{
 				Stream: s, Messages: []mail.Message{rule}, Head: head,
 				Certificate: destination.Attest(mail.Claim{Box: mail.Outbox, Stream: s, Position: head}),
 			})
 		}
-		list, phone := mail.ListDevices(n.Env.Net, rules[:2]), rules[0].Key
+		var rules []mail.DeviceRule
+		for _, key := range then {
+			rules = append(rules, listing(key))
+		}
+		list, phone := mail.ListDevices(n.Env.Net, rules), mail.DeviceKey{3}
 		device, _ := list.Place(phone)
 		sent := source.Write(source.Identity("alice"), bob, "1", "2")
 		n.Store(mail.Inbox, sent)
 		n.Ledger.Acknowledge(new(device.Ack(n.Env.Net, bob, sent.Stream, sent.Head)))
 		return space.Open(stream.Open(n.Env.Net, n.Env.Store), deliverytest.Limits).AllDropped(sent.Recipient, phone)
 	}
-	if count := passed(2); count != 2 {
-		t.Fatalf("even under the same list, the device has passed %d letters", count)
+	for _, now := range [][]byte{{3, 5}, {3, 5, 6}, {1, 3, 5}, {1, 2, 3, 4, 5, 6, 7, 8}} {
+		if count := passed([]byte{3, 5}, now); count != 2 {
+			t.Errorf("with the devices %v, the phone has passed %d of 2 letters", now, count)
+		}
 	}
-	count := passed(3)
+	count := passed([]byte{3, 5, 6}, []byte{3, 5})
 	knownbug.Expect(t, "WA43", "passed 0", knownbug.If(count != 2, "the device has passed %d of 2 letters", count))
 }
