@@ -10,7 +10,7 @@ const system = globalThis.process?.getBuiltinModule?.("node:os");
 /** The calls that are open, and the machine's addresses at the last look. */
 const calls = new Set<Deadline>();
 let known = new Set<string>();
-let timer: ReturnType<typeof setInterval> | undefined;
+let watching = false;
 
 /** Leaves out the link-local ones, which come and go with containers. */
 function addresses(): Set<string> {
@@ -28,16 +28,23 @@ function look(): void {
   if ([...before].some((address) => !known.has(address))) {
     for (const call of calls) call.end(new Error("this machine's address has changed"));
   }
-  if (calls.size > 0) return;
-  clearInterval(timer);
-  timer = undefined;
+}
+
+/** Looks now and then, until no call is open. */
+function watch(): void {
+  [known, watching] = [addresses(), true];
+  const timer = setInterval(() => {
+    look();
+    watching = calls.size > 0;
+    if (!watching) clearInterval(timer);
+  }, addressEvery).unref();
 }
 
 /** Returns a deadline that also ends when the machine loses an address. `fetch` does not say which one a call uses. */
 export function untilMoved(parent: AbortSignal): Deadline {
   const call = new Deadline(Infinity, parent);
   if (!system || call.signal.aborted) return call;
-  if (!timer) [known, timer] = [addresses(), setInterval(look, addressEvery).unref()];
+  if (!watching) watch();
   calls.add(call);
   call.signal.addEventListener("abort", () => calls.delete(call));
   return call;
