@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -41,13 +42,13 @@ func (c *Client) Confirm(ctx context.Context, letter Letter) (*Sending, error) {
 	return c.Reply(ctx, letter, mail.Envelope{Type: mail.ConfirmationType}, wire.Encode(confirmation))
 }
 
-// confirmationIn returns a letter's content, if that is its sender's confirmation of the letter that it answers.
-func (c *Client) confirmationIn(l *Letter) *mail.Confirmation {
+// checkedConfirmation returns a letter's content, if that is its sender's confirmation of the letter that it answers.
+func (l *Letter) checkedConfirmation(network *chain.Network) *mail.Confirmation {
 	if l.Type != mail.ConfirmationType {
 		return nil
 	}
 	f := new(mail.Confirmation)
-	if wire.Decode(l.Payload, f) != nil || f.Check(c.network) != nil {
+	if wire.Decode(l.Payload, f) != nil || f.Check(network) != nil {
 		return nil
 	}
 	if f.Letter != l.Answers || Identity(f.Recipient) != l.From {
@@ -107,16 +108,16 @@ func (a *answers) give(q question, l *Letter) {
 
 // followsUnread reports whether an awaited letter's stream holds earlier mail that the application has not been given,
 // by a reading or as other answers.
-func (c *Client) followsUnread(l *Letter) bool {
+func (a *answers) followsUnread(l *Letter) bool {
 	last := letterEnd{l.Message.Stream, l.before()}
-	c.answers.mu.Lock()
-	for before, given := c.answers.given[last]; given; before, given = c.answers.given[last] {
+	a.mu.Lock()
+	for before, given := a.given[last]; given; before, given = a.given[last] {
 		last.number = before
 	}
-	c.answers.mu.Unlock()
-	c.driver.mu.Lock()
-	defer c.driver.mu.Unlock()
-	return !c.driver.machine.HasYielded(&c.identity, last.stream, last.number, l.skips)
+	a.mu.Unlock()
+	a.c.driver.mu.Lock()
+	defer a.c.driver.mu.Unlock()
+	return !a.c.driver.machine.HasYielded(&a.c.identity, last.stream, last.number, l.skips)
 }
 
 // question says which answer is wanted.

@@ -18,12 +18,7 @@ func TestChangesOfTheDevices(t *testing.T) {
 		"SecondReaderFindsRoom": secondReaderFindsRoom, "TooManyAtOnce": tooManyAtOnce,
 		"RemindedBeforeLongMail": remindedBeforeLongMail, "RemovedBesideARunningReader": removedBesideARunningReader,
 	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.listing = true
-				test(w)
-			})
-		})
+		t.Run(name, func(t *testing.T) { withDevices(t, test) })
 	}
 }
 

@@ -21,12 +21,7 @@ func TestDevices(t *testing.T) {
 		"Onlooker": onlooker, "BadEdits": badEdits, "SteadyReader": steadyReader, "NoRoom": noRoom,
 		"ReserverReplaced": reserverReplaced, "RaisedCount": raisedCount,
 	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.listing = true
-				test(w)
-			})
-		})
+		t.Run(name, func(t *testing.T) { withDevices(t, test) })
 	}
 }
 

@@ -3,6 +3,7 @@ package client_test
 import (
 	"cmp"
 	"slices"
+	"testing"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -21,12 +22,46 @@ func (b *box) released() uint64 {
 // acknowledged returns how many of a box's messages the device at a place is given no more.
 func (b *box) acknowledged(place mail.DeviceKey) uint64 { return max(b.released(), b.cursors[place]) }
 
+// leftOut is which acknowledged mail the members no longer serve. Their words count all of it in any case.
+type leftOut uint8
+
+const (
+	releasedMail leftOut = iota // a member that has copied its state has no single device's acknowledgement
+	devicesMail
+	noMail // it was on its way to the reader, or the acknowledgement to the member
+)
+
+// heeded returns the acknowledgement after which a member serves a box to a device.
+func (n *node) heeded(b *box, device mail.Device) *mail.Ack {
+	switch part := b.parts[device]; {
+	case n.leftOut == noMail:
+		return nil
+	case n.leftOut == devicesMail && part.Position.Number > b.released():
+		return &part
+	}
+	return b.ack
+}
+
+// withDevices runs a test of listed devices for each kind of leftOut.
+func withDevices(t *testing.T, test func(*world)) {
+	t.Parallel()
+	for name, kind := range map[string]leftOut{"released": releasedMail, "devices": devicesMail, "none": noMail} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.listing, w.leftOut = true, kind
+				test(w)
+			})
+		})
+	}
+}
+
 func (n *node) list(request call.List) (page call.Listed) {
 	for stream, b := range n.boxes {
 		if stream.Recipient != mail.AddressOf(request.Pass.Holder) || b.released() >= uint64(b.delivered) {
 			continue
 		}
-		unread := call.Unread{Stream: stream, Head: b.positions[b.delivered-1], Messages: 1}
+		head := b.positions[b.delivered-1]
+		unread := call.Unread{Stream: stream, Head: head, Messages: head.Number - b.released()}
 		if stream.IsRule() {
 			unread.Rule = &b.messages[0]
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -152,5 +153,116 @@ func TestAMissedFileCountsOnce(t *testing.T) {
 		missed, err := w.open(client.Config{Secret: bob()}).Missed(w.within(time.Minute))
 		w.must(err)
 		knownbug.Expect(t, "WA16", "counts as 3", knownbug.If(missed != 1, "one file counts as %d", missed))
+	})
+}
+
+// The section forgets a finished stream of which a running reader has had all, and has flushed nothing.
+func TestAForgottenStreamThatWasReadIsNotMissed(t *testing.T) {
+	for name, acknowledges := range map[string]bool{"acknowledged": true, "discarded in hand": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.must(w.post("1", "2", "3").Close())
+				reader := w.open(client.Config{Secret: bob(), Dir: w.TempDir()})
+				letters := w.expect(reader.Drain(w.within(time.Minute)), "1", "2", "3")
+				if acknowledges {
+					w.must(reader.Ack(letters...))
+				}
+				w.discardAll()
+				for _, n := range w.members(bob()) {
+					w.do(func() {
+						n.says = func(word *call.Word) bool {
+							clear(word.Heads)
+							clear(word.Acknowledged)
+							return true
+						}
+					})
+				}
+				w.hasMissed(reader, 0)
+				w.post("4")
+				w.discardAll()
+				w.hasMissed(reader, 1)
+			})
+		})
+	}
+}
+
+func (w *world) discardAll() (discarded []client.Span) {
+	c := w.open(client.Config{Secret: bob(), Discarded: func(spans []client.Span) { discarded = spans }})
+	w.must(c.Discard(w.within(time.Minute), func(client.Identity) bool { return true }))
+	return discarded
+}
+
+func TestARemovedDeviceIsToldOfAllThatItHasMissed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		device, config := w.deviceAhead(3)
+		w.must(device.Flush(w.within(time.Minute)))
+		w.must(device.RemoveDevice(w.within(time.Minute), w.devices(device)[0].Key))
+		device = w.reopen(device, config)
+		w.isUnlisted(device)
+		w.hasMissed(device, 2)
+	})
+}
+
+// Letter 1 is discarded elsewhere, and 2 to 4 here. The reader has any number of the latter in hand, and reads on.
+func TestAReaderKnowsHowMuchOfADiscardItHasMissed(t *testing.T) {
+	for had := range 4 {
+		t.Run(strconv.Itoa(had), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				config, texts := client.Config{Secret: bob(), Dir: w.TempDir()}, []string{"2", "3", "4"}
+				sender, reader := w.post("1"), w.open(config)
+				w.discardAll()
+				var letters []client.Letter
+				for i, text := range texts {
+					w.delivered(w.send(sender, text), time.Minute)
+					if i < had {
+						letters = w.expect(reader.Drain(w.within(time.Minute)), text)
+					}
+				}
+				for _, n := range w.members(bob())[:2] {
+					w.do(func() { n.conduct = altering(listingMore) })
+				}
+				here := w.discardAll()
+				for _, step := range []func(){
+					func() { w.ack(reader, letters...) },
+					func() { w.delivered(w.send(sender, "5"), time.Minute) },
+					func() { letters = w.expect(reader.Drain(w.within(time.Minute)), "5") },
+					func() { reader = w.reopen(reader, config) },
+					func() { w.ack(reader, letters...) },
+					func() { reader = w.reopen(reader, config) },
+				} {
+					step()
+					w.hasMissed(reader, uint64(4-had))
+					if share := reader.MissedOf(slices.Repeat(here, 2)); share != uint64(3-had) {
+						w.Fatalf("it has missed %d of the discard, and is told of %d", 3-had, share)
+					}
+				}
+			})
+		})
+	}
+}
+
+func listingMore(page call.Listed) call.Event {
+	for i := range page.Boxes {
+		page.Boxes[i].Head.Number += 9
+		page.Boxes[i].Messages += 9
+	}
+	return page
+}
+
+// Three letters are discarded once the reader has fetched them, and has yielded the first.
+func TestMailThatIsStillYieldedIsNotMissed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("1", "2", "3")
+		reader, had := w.open(client.Config{Secret: bob()}), uint64(0)
+		for _, err := range reader.Drain(w.within(time.Minute)) {
+			w.must(err)
+			had++
+			w.discardAll()
+			_, err = reader.Missed(w.within(time.Minute))
+			w.must(err)
+		}
+		missed, err := reader.Missed(w.within(time.Minute))
+		w.must(err)
+		knownbug.Expect(t, "WA53", "of 3", knownbug.If(had+missed != 3, "it has had %d of 3, and missed %d", had, missed))
 	})
 }

@@ -7,12 +7,10 @@ Five independent tests tried to break the fixes on real processes, and read each
 | Commit | Test | What it no longer checks |
 |---|---|---|
 | ef109e11 | The two former expected failures of [RV3](bugs/RV3.md) | That the rival gets no receipt. They demand that it is read. |
-| 0588b43b | The Go client's fake node | It no longer serves mail again that one device has acknowledged. |
 | e3f99774 | The stored receipt of aae01a19 | It is unstamped, and now verifies only after `stamp`: see [HO1](bugs/HO1.md). |
 
 ## Failures without a known cause
 
-- TypeScript's "one node cannot hide the way to a survivor" failed in 2 of 4 runs while the tests of gaps came before it, and in none of 7 with them after it.
 - A draft of [the mirrors](stamp-mirrors.md) only added idle frames to the simulator. `TestSeeds/6859` (an anchor stayed at an old key), `TestSeeds/306` (a section never split) and `TestLinksRideAlongOnceAfterAStrangersFirstMessage` then failed.
 
 ## Not tried by anyone but their author

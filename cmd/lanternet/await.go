@@ -89,6 +89,7 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 		return err
 	}
 	kept := keptAnswers(config.Dir)
+	startFromSection(&config)
 	config.Dir = ""
 	c, err := client.Open(config)
 	if err != nil {
@@ -96,12 +97,12 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 	}
 	defer c.Close()
 	letter, err := w.answer(ctx, c, kept, confirmation)
+	if errors.Is(err, context.DeadlineExceeded) {
+		letter, err = w.lookOnce(ctx, c, kept, confirmation)
+	}
 	switch {
 	case err != nil:
-		if errors.Is(err, context.DeadlineExceeded) {
-			err = fmt.Errorf("none came within %v", w.timeout)
-		}
-		err = fmt.Errorf("the message was delivered, but has no %s yet: %w", kindOfAnswer(confirmation), err)
+		err = w.unanswered(confirmation, err)
 		return fail(exitPending, err, "do not send it again; `%s` goes on waiting", w.command(confirmation))
 	case confirmation:
 		err = w.confirmed(letter.Confirmation)
@@ -110,6 +111,34 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 		_, err = w.show(&letter)
 	}
 	return err
+}
+
+// lastLookTime is how long a wait whose time is up stays on, for a quorum's word that no answer has come.
+const lastLookTime = 3 * time.Second
+
+// lookOnce is answer for one that has come already. Only its client.ErrNoAnswer shows that none has.
+func (w *waiting) lookOnce(
+	ctx context.Context, c *client.Client, kept keptAnswers, confirmation bool,
+) (letter client.Letter, err error) {
+	ctx, cancel := context.WithTimeout(ctx, lastLookTime)
+	defer cancel()
+	if confirmation {
+		letter.Confirmation, err = c.FindConfirmation(ctx, w.from, w.id)
+	} else {
+		letter, err = c.FindReply(ctx, w.from, w.id)
+	}
+	if taken := kept.find(w.from, w.id, confirmation); taken != nil {
+		return *taken, nil
+	}
+	return letter, err
+}
+
+func (w *waiting) unanswered(confirmation bool, err error) error {
+	kind := kindOfAnswer(confirmation)
+	if errors.Is(err, client.ErrNoAnswer) {
+		return fmt.Errorf("the message was delivered, but has no %s yet: none came within %v", kind, w.timeout)
+	}
+	return fmt.Errorf("the message was delivered, but it is not known whether a %s has come: %w", kind, err)
 }
 
 func (w *waiting) command(confirmation bool) string {

@@ -63,16 +63,13 @@ func (m *mailboxRun) run(ctx context.Context, name string) (err error) {
 			return err
 		}
 	}
-	c, err := m.open(ctx, name, "mailbox", client.Config{})
+	c, err := m.openMailbox(ctx, name)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
 	if err := m.connect(ctx, c); err != nil {
 		return err
-	}
-	if len(m.block)+len(m.discard)+len(m.discardExcept) > 0 {
-		defer m.excuseMissed(ctx, name)()
 	}
 	if err := m.change(ctx, c, named); err != nil {
 		return fail(exitFailure, err, "run it again")

@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,15 +26,18 @@ type missedMail struct {
 	client *client.Client
 	path   string
 	out    io.Writer
+	// discarded returns what has been discarded on this machine.
+	discarded func(context.Context) []client.Span
 
 	mu      sync.Mutex
 	warned  uint64
-	settled uint64 // a drain has failed for it, or it is no surprise
+	settled uint64 // of the unexpected mail: a drain has failed for it, or it went before the reader was listed
 	noted   uint64 // by this run's letters
 }
 
-func newMissedMail(c *client.Client, dir string, out io.Writer) *missedMail {
-	m := &missedMail{client: c, path: filepath.Join(dir, missedFile), out: out}
+func (h *home) newMissedMail(c *client.Client, name, dir string) *missedMail {
+	m := &missedMail{client: c, path: filepath.Join(dir, missedFile), out: h.stderr}
+	m.discarded = func(ctx context.Context) []client.Span { return h.discardedHere(ctx, name) }
 	text, _ := os.ReadFile(m.path) // without it the user is told again
 	if n, _ := fmt.Sscan(string(text), &m.warned, &m.settled); n == 1 {
 		m.settled = m.warned
@@ -50,55 +51,15 @@ func (m *missedMail) save() {
 
 // startAnew is for a reader that is not listed. What has gone so far went before its time.
 func (m *missedMail) startAnew(ctx context.Context) {
-	if total, err := m.client.Missed(ctx); err == nil {
-		m.settled = total
+	if total, err := m.client.Missed(ctx); err == nil && total > m.settled {
+		m.settled = max(m.settled, m.unexpected(ctx, total))
 		m.save()
 	}
 }
 
-// excuseMissed is for a user who is about to discard mail. The function that it returns has the identity's readers on
-// this machine pass over what they have missed since. It leaves out one that is running, which has had that mail.
-func (h *home) excuseMissed(ctx context.Context, name string) (done func()) {
-	before := map[*missedMail]uint64{}
-	for number := range uint8(mail.MaxDevices) {
-		if m := h.idleReader(name, mail.Device{Number: number + 1}); m != nil {
-			total, err := m.client.Missed(ctx)
-			if err != nil {
-				total = math.MaxUint64
-			}
-			before[m] = total
-		}
-	}
-	return func() {
-		for m, earlier := range before {
-			if total, _ := m.client.Missed(ctx); total > earlier {
-				m.settled += total - earlier
-				m.save()
-			}
-			_ = m.client.Close() // it has read nothing
-		}
-	}
-}
-
-// idleReader opens the state of one of an identity's readers. It returns nil if there is none, or that is in use.
-// The first reader's is made only by recv, so an onlooker stands in for it until then.
-func (h *home) idleReader(name string, device mail.Device) *missedMail {
-	config, err := h.clientConfig(name, useBy("recv", device), client.Config{})
-	if err != nil {
-		return nil
-	}
-	dir := config.Dir
-	if files, _ := os.ReadDir(dir); !slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != missedFile }) {
-		if device.Number > 1 || os.MkdirAll(dir, 0o700) != nil {
-			return nil
-		}
-		config.Dir, config.Reader = "", client.Onlooker
-	}
-	c, err := client.Open(config)
-	if err != nil {
-		return nil
-	}
-	return newMissedMail(c, dir, io.Discard)
+// unexpected takes what was discarded on this machine off a total.
+func (m *missedMail) unexpected(ctx context.Context, total uint64) uint64 {
+	return total - min(total, m.client.MissedOf(m.discarded(ctx)))
 }
 
 // note counts what a letter has told of. If that is all that was ever missed, no more need be said.
@@ -151,6 +112,10 @@ func (m *missedMail) finish(ctx context.Context, drained, strict bool) error {
 		fmt.Fprintf(m.out, "warning: %v\n", err)
 	}
 	if total <= m.settled || !strict {
+		return nil
+	}
+	total = m.unexpected(ctx, total)
+	if total <= m.settled {
 		return nil
 	}
 	more := total - m.settled

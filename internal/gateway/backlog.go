@@ -122,6 +122,12 @@ func (b *backlog) add(ctx context.Context, letter *client.Letter) error {
 	return context.Cause(ctx)
 }
 
+// letGo frees the room of a letter that has left the mailbox.
+func (b *backlog) letGo(letter *client.Letter) {
+	b.room.Release(heldSize(letter))
+	b.held.Dec()
+}
+
 // offering is the end of one offer of a line's first letter.
 type offering struct {
 	line  *line
@@ -184,6 +190,10 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			maps.DeleteFunc(lines, func(_ client.Identity, l *line) bool { return l.isEmpty() })
 			continue
 		case letter := <-b.arrived:
+			if b.gone.has(&letter) { // it may have waited for room
+				b.letGo(&letter)
+				continue
+			}
 			if lines[letter.From] == nil {
 				lines[letter.From] = new(line)
 				ready = append(ready, lines[letter.From])
@@ -199,8 +209,7 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 		next.withdraw = nil
 		withdrawn := !o.taken && b.gone.has(&next.letters[0])
 		if withdrawn {
-			b.room.Release(heldSize(&next.letters[0]))
-			b.held.Dec()
+			b.letGo(&next.letters[0])
 		}
 		switch {
 		case o.err != nil:

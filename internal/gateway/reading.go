@@ -164,7 +164,9 @@ func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *clie
 			g.metrics.held.Inc()
 			err = pass(ctx, &letter)
 		}
-		if err != nil {
+		if errors.Is(err, errDiscarded) {
+			g.metrics.held.Dec()
+		} else if err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,13 @@ func (d *discards) add(numbers map[mail.Stream]uint64) {
 	}
 }
 
+// note takes the gateway's own discards, which may be of letters that its client has yet to yield.
+func (d *discards) note(spans []client.Span) {
+	for _, span := range spans {
+		d.add(map[mail.Stream]uint64{span.Stream: span.To})
+	}
+}
+
 func (d *discards) has(letter *client.Letter) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -51,12 +58,7 @@ func (g *Gateway) sift(ctx context.Context, sender client.Identity) error {
 		}
 	}
 	err := g.backlog.learn(ctx, streams)
-	letters, _ = g.mailbox.after(0)
-	for _, l := range letters {
-		if g.backlog.gone.has(l.Letter) {
-			g.metrics.held.Sub(float64(g.mailbox.remove(func(held heldLetter) bool { return held == l })))
-		}
-	}
+	g.metrics.held.Sub(float64(g.mailbox.remove(func(l heldLetter) bool { return g.mailbox.gone.has(l.Letter) })))
 	return err
 }
 

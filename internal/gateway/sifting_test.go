@@ -83,3 +83,49 @@ func TestAGatewayThatIsNotListedLendsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The letter that waits for room is discarded meanwhile.
+func TestALetterThatWaitsForRoomIsDiscardedToo(t *testing.T) {
+	numbered := func(number int) *client.Letter {
+		return &client.Letter{Position: mail.Position{Number: uint64(number)}}
+	}
+	t.Run("for an event stream", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			b := newMailbox()
+			go func() {
+				for i := range maxUnacknowledged + 2 {
+					_ = b.add(t.Context(), numbered(i+1))
+				}
+			}()
+			synctest.Wait()
+			b.gone.note([]client.Span{{To: maxUnacknowledged + 1}})
+			b.remove(func(l heldLetter) bool { return b.gone.has(l.Letter) })
+			synctest.Wait()
+			if left, _ := b.after(0); len(left) != 1 || len(b.room) != 1 {
+				t.Errorf("%d letters take room for %d, want only the last", len(left), len(b.room))
+			}
+		})
+	})
+	t.Run("for a webhook", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBacklog(letterOverhead, nil, slog.New(slog.DiscardHandler))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			go func() {
+				for i := range 3 {
+					_ = b.add(ctx, numbered(i+1))
+				}
+			}()
+			var posted []uint64
+			_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
+				b.gone.note([]client.Span{{To: 2}})
+				b.room.Release(heldSize(letter))
+				posted = append(posted, letter.Position.Number)
+				return true, nil
+			})
+			if !slices.Equal(posted, []uint64{1, 3}) {
+				t.Errorf("the webhook gets %v", posted)
+			}
+		})
+	})
+}

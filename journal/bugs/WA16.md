@@ -10,6 +10,7 @@ State: open.
 
 **Fix.** None has been built. The command and the libraries now name the unit, so the figure no longer misleads, but it is still not the number of letters.
 Sizes do not tell parts from letters. A cure needs each message to say in the clear whether it ends a letter, and to carry a signed count of the letters before it, since members cannot check a count once the bodies are gone. That changes what senders sign, and shows nodes where files end.
+No rule of the reader's can do without that. Three letters of a part's size and one file of three parts leave the same records once they are dropped. So it shares no cause with [WA40](WA40.md) to [WA42](WA42.md).
 
 **Test.** `TestAMissedFileCountsOnce`, in `client`, is expected to fail.
 

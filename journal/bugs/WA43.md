@@ -1,4 +1,4 @@
-# WA43. After an upgrade from 626e01b6, flushed mail can return if the list of devices had been edited
+# WA43. After an upgrade from 626e01b6, flushed mail can return if a device had been removed
 
 State: open. It is what is left of [WA6](WA6.md).
 
@@ -7,8 +7,12 @@ State: open. It is what is left of [WA6](WA6.md).
 **How it showed.** Under 626e01b6 a phone flushed a letter that waited for a laptop, and a third device was added. After the upgrade, a backup of the phone was given that letter again.
 That test also once saw the first drain after an upgrade fail for a discard that its own machine had made before.
 
-**Cause.** This is from reading the code. `space.Open` makes cursors only from acknowledgements under the present list.
+**Cause.** `space.Open` made cursors only from acknowledgements under the present list. A store of 626e01b6 names a device by its number in a list, and the list only by its hash.
 
-**Fix.** None has been tried. One idea: try the subsets of the present list against each acknowledgement. That covers additions, and not removals.
+**Fix.** For additions, which cures the case above: the migration tries the subsets of the present list against each acknowledgement's hash.
+After a removal none is possible. The removed key has 64 random bits, and has left the store with its rule. Without it a number does not tell the devices apart, and a wrong guess would keep mail from a device that has not had it.
+So the upgrade steps ask for one drain on each device, which also settles the count of missed mail.
 
-**Test.** `TestAPartUnderAnEarlierListGetsACursor`, in `internal/protocol/space`, is expected to fail.
+**Test.** `TestAPartUnderAnEarlierListGetsACursor`, in `internal/protocol/space`, demands the cursor after additions, and is expected to fail after a removal.
+
+**Cost.** As a node starts, up to 70 hashes for each acknowledgement in an inbox that lacks a cursor.

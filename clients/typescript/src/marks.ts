@@ -350,10 +350,11 @@ const steadyTries = 3;
 /**
  * Learns a count that follows from each member's word on some streams, in as many questions as those take. A third can
  * neither add to it, nor hide what was confirmed. If a member's words differ, `count` is given its lowest `allDropped`.
+ * Its `heads` say only which streams the member holds.
  */
 export async function agreedCount(
   section: Section, asker: Asker, streams: Stream[],
-  count: (word: Pick<Word, "allDropped" | "acknowledged">) => bigint, signal?: AbortSignal,
+  count: (word: Pick<Word, "allDropped" | "acknowledged" | "heads">) => bigint, signal?: AbortSignal,
 ): Promise<bigint | undefined> {
   const length = Math.max(Math.ceil(streams.length / maxMarks), 1);
   const batches = Array.from({ length }, (_, at) => streams.slice(at * maxMarks, (at + 1) * maxMarks));
@@ -364,7 +365,7 @@ export async function agreedCount(
     const term = terms.get(id) ?? { agree: tallyAcknowledged(roster, 1), said: new Map<Hex, Said>() };
     terms.set(id, term);
     return (from, word) => {
-      if (word.acknowledged.length !== batches[batch]!.length) return undefined;
+      if ([word.acknowledged, word.heads].some((list) => list.length !== batches[batch]!.length)) return undefined;
       const said = term.said.get(from) ?? { words: [], heard: 0 };
       term.said.set(from, said);
       [said.words[batch], said.heard] = [word, said.heard + 1];
@@ -373,11 +374,13 @@ export async function agreedCount(
       const steady = words.every((each) => each.allDropped === allDropped) || said.heard >= steadyTries * length;
       if (words.length < length || !steady) return undefined;
       const acknowledged = words.flatMap((each) => each.acknowledged);
-      return term.agree(from, { ...word, acknowledged: [count({ allDropped, acknowledged })] });
+      const heads = words.flatMap((each) => each.heads);
+      return term.agree(from, { ...word, acknowledged: [count({ allDropped, acknowledged, heads })] });
     };
   };
   const over = new Deadline(Infinity, signal);
-  const asking = batches.map((some, at) => canvassAs(section, asker, { streams: some }, tallyOf(at), over.signal));
+  const asking = batches.map((some, at) =>
+    canvassAs(section, asker, { streams: some, reached: some.map(() => 1n) }, tallyOf(at), over.signal));
   return (await Promise.race(asking).finally(() => over.end()))?.[0];
 }
 

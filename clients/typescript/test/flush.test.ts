@@ -21,11 +21,11 @@ const [phone, laptop] = ["11", "22"].map((byte) => ownRule(byte.repeat(8), "", o
 const streamOf = (nonce: number) => ({ sender: zeros, recipient: bob.address, nonce: String(nonce).padStart(16, "0") });
 const refusing = (own: boolean) => ({ past: { top: undefined, own } });
 
-/** The records of a reader that has acknowledged one message in each of some streams, and has not flushed. */
-function unflushed(streams: number): Map<string, Uint8Array> {
+/** The records of a reader that has acknowledged one message in each of some streams, and by default has not flushed. */
+function unflushed(streams: number, confirmed = false): Map<string, Uint8Array> {
   const places = Array.from({ length: streams }, (_, at) => ({ stream: streamOf(at), position: { number: 1n, hash: zeros } }));
   const Cursor = struct({ place: Place, confirmed: bool });
-  return new Map(places.map((place, at) => [`cursor-${at}`, encode(Cursor, { place, confirmed: false })]));
+  return new Map(places.map((place, at) => [`cursor-${at}`, encode(Cursor, { place, confirmed })]));
 }
 
 /** Returns the phone, in a section of one member that lists some rules and has no room for more. */
@@ -90,6 +90,18 @@ test("missed mail is counted beside any number of unflushed streams", async (t) 
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const say = ({ streams }: Question) => ({ allDropped: 2n, acknowledged: streams.map(() => 0n) });
   assert.equal(await outcome(t, 30, phoneIn(t, unflushed(2 * maxMarks + 1), [phone], say).inbox.missed()), 2);
+});
+
+test("a stream that was read, and that the section has forgotten, is not missed", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const say = () => ({ allDropped: 1n, acknowledged: [0n], heads: [0n] });
+  assert.equal(await outcome(t, 30, phoneIn(t, unflushed(1), [phone], say).inbox.missed()), 0);
+});
+
+test("a removed device is told of missed mail beside mail that waits for another", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const say = ({ streams }: Question) => ({ allDropped: 2n, acknowledged: streams.map(() => 0n) });
+  assert.equal(await outcome(t, 30, phoneIn(t, unflushed(1, true), [laptop], say).inbox.missed()), 2);
 });
 
 test("members that take a stream for forgotten confirm no flush while its message may be on its way", async (t) => {

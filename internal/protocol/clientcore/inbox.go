@@ -16,10 +16,11 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// cursor is how far an identity has come in one incoming stream. Only acked outlives the machine.
+// cursor is how far an identity has come in one incoming stream. What is acknowledged outlives the machine.
 type cursor struct {
 	yielded, acked mail.Position
 	skips          []Skip // between the two
+	pastSkips      []Skip // before acked
 	bound          []Bind
 	elsewhere      mail.Position // so far the section says that this device has acknowledged it, with other state
 	checked        mail.Position // so far it was done with when a quorum last confirmed the list of devices
@@ -296,9 +297,7 @@ func (in *inbox) ackOne(stream mail.Stream, position mail.Position) {
 		return
 	}
 	at.acked, in.unconfirmed[stream] = position, true
-	for len(at.skips) > 0 && at.skips[0].to <= position.Number {
-		at.skips = at.skips[1:]
-	}
+	in.passSkips(stream, &at)
 	in.cursors[stream] = at
 	in.saveCursor(stream)
 	in.saveTrail(stream)

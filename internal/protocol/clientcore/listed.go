@@ -1,5 +1,7 @@
 package clientcore
 
+import "github.com/lanternet/lanternet/chain"
+
 // Listed is where the members of the client's section take calls, and how many of them make a quorum.
 type Listed struct {
 	APIs   []string
@@ -14,3 +16,6 @@ func (m *Machine) Listed() *Listed {
 	}
 	return listed
 }
+
+// Home returns the latest census and its key, or nil for both.
+func (m *Machine) Home() (*chain.Key, *chain.Census) { return m.section.key.Key, m.section.census }

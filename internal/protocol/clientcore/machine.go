@@ -155,6 +155,11 @@ func (m *Machine) Restore(id *Identity, saved []Record) ([]*Stream, error) {
 			return nil, err
 		}
 	}
+	for r := range inTable(saved, tableSkip) {
+		if err := m.inboxOf(id).restoreSkip(r); err != nil {
+			return nil, err
+		}
+	}
 	m.unasked = append(m.unasked, id)
 	return m.restoreStreams(id, saved)
 }
@@ -206,6 +211,7 @@ const (
 	tableLacking = 'l' // by incoming stream: since when no member has held the letter that is acknowledged
 	tableDevice  = 'p' // the latest place in the list of devices, which is not signed for until a quorum confirms it
 	tableTrail   = 't' // by incoming stream: the fingerprints and ranks of its latest acknowledged letters
+	tableSkip    = 'j' // by incoming stream and numbers: letters behind its cursor that were never yielded
 	tableEarlier = 'e' // by recipient: a finished stream about whose receipts the section is yet to be asked
 	tableCursor  = 'r' // by incoming stream: how far it is acknowledged, and whether a quorum has that
 )

@@ -94,9 +94,11 @@ type missedCount struct {
 
 // countMissed fetches the list of devices first, if it may relist and members go by another.
 func (in *inbox) countMissed(request CountMissed, relist bool) {
+	// Members leave out what a device without a place has acknowledged, if it waits for another.
+	placeless := in.identity.Acking == AsListed && in.identity.Device == (mail.Device{})
 	var open []mail.Stream
 	for stream, at := range in.cursors {
-		if at.yielded != at.acked || in.unconfirmed[stream] {
+		if at.yielded != at.acked || in.unconfirmed[stream] || placeless {
 			open = append(open, stream)
 		}
 	}
@@ -119,6 +121,7 @@ func (in *inbox) countMissed(request CountMissed, relist bool) {
 	}
 	for i, streams := range c.batches {
 		q := call.Question{Box: mail.Inbox, Device: device, Streams: streams}
+		q.Reached = slices.Repeat([]call.Number{1}, len(streams)) // so the heads tell which streams are held
 		newTally := func(roster quorum.Roster) tally { return c.tally(roster, i) }
 		if relist {
 			in.askAsDevice(asking, q, newTally, then)
@@ -136,7 +139,8 @@ func (c *missedCount) tally(roster quorum.Roster, batch int) tally {
 		c.words, c.heard = map[quorum.PublicKey][]*call.Word{}, map[quorum.PublicKey]int{}
 	}
 	return func(from quorum.PublicKey, word *call.Word) bool {
-		return key == c.key && len(word.Acknowledged) == len(c.batches[batch]) && c.add(from, batch, word)
+		whole := len(word.Acknowledged) == len(c.batches[batch]) && len(word.Heads) == len(c.batches[batch])
+		return key == c.key && whole && c.add(from, batch, word)
 	}
 }
 
@@ -157,7 +161,9 @@ func (c *missedCount) add(from quorum.PublicKey, batch int, word *call.Word) boo
 	for b, streams := range c.batches {
 		least, most = min(least, words[b].AllDropped), max(most, words[b].AllDropped)
 		for i, stream := range streams {
-			kept += c.kept(stream, words[b].Acknowledged[i])
+			if words[b].Heads[i] > 0 { // a stream that the section has forgotten is all in AllDropped
+				kept += c.kept(stream, words[b].Acknowledged[i])
+			}
 		}
 	}
 	if least != most && c.heard[from] < steadyTries*len(c.batches) {

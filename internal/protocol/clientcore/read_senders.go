@@ -100,7 +100,10 @@ func (in *inbox) inherit(stream mail.Stream, position mail.Position, skips []Ski
 	after := at.yielded.Number
 	var adds gaps
 	for _, skip := range skips {
-		adds.skipped += beyond(skip.to, max(skip.after, after))
+		if skip.to > after {
+			skip.after = max(skip.after, after)
+			adds.skipped, at.skips = adds.skipped+skip.to-skip.after, append(at.skips, skip)
+		}
 	}
 	c.passed, c.skipped = c.passed+position.Number-after, c.skipped+adds.skipped
 	adds.told = min(adds.skipped, beyond(c.skipped, c.told))

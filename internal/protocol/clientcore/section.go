@@ -39,7 +39,8 @@ type section struct {
 	seeds     []*member
 	anchors   []*member
 	key       chain.Trusted // whose census this is; zero until one is known
-	members   []*member     // those with an API, in seat order
+	census    *chain.Census
+	members   []*member // those with an API, in seat order
 	moves     chain.Moves
 	accepting estimate
 	lot       uint64 // orders the members for scattered; zero until it is drawn
@@ -124,7 +125,8 @@ func (s *section) adopt(census *chain.Census, moves chain.Moves) {
 			members = append(members, m)
 		}
 	}
-	if s.key, s.members = head, members; news {
+	s.key, s.census, s.members = head, census, members
+	if news {
 		s.m.save(s.m.home, []byte{tableCensus}, wire.Encode(census))
 	}
 }

@@ -24,8 +24,12 @@ def show() -> str | None:
     identity("me")
     assert ask() == 0
     nodes[3 if CONTROL else 0].kill()
-    code = ask()
-    return f"both answers are in the mailbox, and send exits with {code}" if code else None
+    if code := ask():
+        return f"both answers are in the mailbox, and send exits with {code}"
+    for node in nodes[1:3]:
+        node.kill()
+    said = local.report("await", "bob", "11" * 32, "--timeout", "1s").stderr
+    return None if "it is not known" in said else "await answers for a mailbox that it cannot read"
 
 
 run(show)
