@@ -84,6 +84,7 @@ But a key that was agreed after its parent's expiry counts only by a checkpoint.
 This does not see a `lanternet checkpoint` for the same key, signed by hand while the anchors were cut off. Do not use both commands on one section in one day.
 
 `TestOperatorsFollowTheManual` sweeps eight faults and five placings of the anchors, on four sections under load.
+`make open-bugs ONLY='Rescue_.*'` runs four causes on ten real processes in two sections. Two gateways send throughout, and all their mail must be read once and in order.
 
 ## Planned restarts
 

@@ -14,6 +14,6 @@ State: open.
 
 **Cost.** None.
 
-**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. After a partition each anchor needs only its own operator, at any time. To let the anchors that stayed speak for the others [is not safe](../rescue.md#anchors-that-return). The bug stays open because it takes people.
 
 **Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`. None is lost.

@@ -21,6 +21,8 @@ No fix is possible for the first without a rescue: a receipt is a quorum's signa
 
 Nor is one for the last, short of leaving all such mail stranded. Take a restored sender that has signed two messages for one position. In one history the section accepted the first, and its quorum later certifies the second with the expired key. In the other it accepted the second. If the holders of the first are down, a neighbour sees the same in both.
 
+Nothing new has been tried for the other two.
+
 **Test.** The cases of `TestStrandedMailIsDeliveredAndRead` with old certificates must pass. `TestAnExpiredQuorumCannotChooseBetweenRivals`, in `internal/protocol/core`, is expected to fail.
 
 **Cost.** The quorum of any key of the section's last six hours can now make that choice, and not only those of the last two.

@@ -25,6 +25,26 @@ func rescues() []mutant {
 		"now.Before(t.Until(n)) && ", "",
 		simulated("TestRescue/FalseOrLapsed"), "had lapsed",
 	}, {
+		"rescue: an anchor needs more than its own operator's word", "internal/protocol/rescue/rescue.go",
+		"r.atlas.Anchor() && entry.Instructs(", "false && entry.Instructs(",
+		simulated("TestAnchorsReturn/WhenAll"), "signature",
+	}, {
+		"rescue: a survey believes only former members", finding,
+		"!s.witnessed(now, key)", "true",
+		simulated("TestOperatorsFollowTheManual/OnlyOne/0_0_0_1"), "disputed",
+	}, {
+		"rescue: no section keeps a checkpoint for an anchor", "internal/protocol/trust/checkpoints.go",
+		"!recent(own.Key) || ", "len(terms.Anchors) > 1 || ",
+		simulated("TestAnchorsReturn/WithEmptyDisks/0_1_2_3/2"), "still untrusted",
+	}, {
+		"rescue: a successor expires while the operators sign", anchor,
+		"!voted && r.expiredUnused(m)", "!voted && false",
+		simulated("TestOperatorsFollowTheManual/OffForANight/1_2_2_3"), "receipts are missing",
+	}, {
+		"rescue: members wait for lost disks under an order", "internal/protocol/recovery/catchup.go",
+		"c.disk.lost == c.term.Ref && d.unheard == 0", "false",
+		simulated("TestOperatorsFollowTheManual/AllButOne/0_1_2_3"), "receipts are missing",
+	}, {
 		"restart: nobody waits for a turn", "internal/protocol/restart/turns.go",
 		"silent <= roster.Spare()", "silent >= 0",
 		inPackage("protocol/core", "TestPlannedRestarts/BesideADeadFifth"), "a letter after the upgrade",
