@@ -12,6 +12,7 @@ The fork was reported, and no other node was misled.
 **Fix.** No node takes a distant link on sight any more: an anchor needs a trail like any other. A section announces its key to each distant anchor, once a tick, until the anchor has that on its disk.
 
 An anchor behind stopped sections gets no trail, and would lose track of a healthy one. So an anchor of the latest revision takes a branch from live keys after two minutes, if it has seen no rival. In that time the real section's announcement brings the real link straight from a member.
+That wait is at most half the renewal interval. At first it was not, and where keys changed faster the anchors were always one behind, so no checkpoint was ever made (`TestOperatorsFollowTheManual/OffForANight`).
 To fetch all keys after a start was not built, since it does nothing for a partition.
 
 What is left is outside the first assumption: former members mislead an anchor that they can reach for two minutes in which their section cannot, by either way.

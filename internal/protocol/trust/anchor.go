@@ -87,7 +87,9 @@ func (a *Anchor) awaitTrail(head address.Prefix, ref chain.Ref) {
 	}
 	params := &a.env.Net.Params
 	a.unconfirmed[head] = true
-	a.env.Set(new(env.Timer), min(trailSilences*params.Silence, (params.Lifetime-params.Renewal)/2), func() {
+	// An anchor that was always a key behind could never sign a checkpoint for the section.
+	wait := min(trailSilences*params.Silence, params.Renewal/2, (params.Lifetime-params.Renewal)/2)
+	a.env.Set(new(env.Timer), wait, func() {
 		delete(a.unconfirmed, head)
 		a.atlas.TakeUnopposed(ref)
 		a.fetcher.resumeOvertaken()
