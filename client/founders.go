@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -18,6 +20,9 @@ import (
 // from that time. One founder alone could have made it, unless they all prove possession of their keys.
 // Client.Stamp fetches those proofs.
 var ErrUnprovenFounders = errors.New("founders signed the receipt who have not proved that they hold their keys")
+
+// maxPlaces bounds the addresses at which a founder is sought at once.
+const maxPlaces = 8
 
 func (d *Dossier) codeFounders(c *wire.Coder) { wire.List(c, &d.Founders, quorum.MaxSeats) }
 
@@ -71,7 +76,7 @@ func proveFounders(ctx context.Context, c *Client, dossiers ...*Dossier) error {
 	var asking sync.WaitGroup
 	for seat, founder := range n.Founders {
 		if len(lacking[seat]) > 0 {
-			asking.Go(func() { proofs[seat], errs[seat] = askPossession(ctx, c, founder) })
+			asking.Go(func() { proofs[seat], errs[seat] = findPossession(ctx, c, founder, lacking[seat]) })
 		}
 	}
 	asking.Wait()
@@ -91,26 +96,50 @@ func proveFounders(ctx context.Context, c *Client, dossiers ...*Dossier) error {
 	return nil
 }
 
-// askPossession calls a founder through a member, since it may have moved from where the network file lists it.
-func askPossession(ctx context.Context, c *Client, founder chain.Node) (proof chain.Endorsement, err error) {
+// findPossession asks wherever a founder may be: as the network file lists it, and in the sections where it signed.
+func findPossession(
+	ctx context.Context, c *Client, founder chain.Node, signed []*Dossier,
+) (proof chain.Endorsement, err error) {
+	places := []address.Address{founder.Address}
+	for _, d := range signed {
+		if to := d.Receipt.Attestation.Stream.Recipient; len(places) < maxPlaces && !slices.Contains(places, to) {
+			places = append(places, to)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, stampTime)
 	defer cancel()
-	err = c.retryWith(ctx, func(member chain.Contact) error {
-		asking, cancel := context.WithTimeout(ctx, stampTime/2)
-		defer cancel()
+	err = c.retryWith(ctx, func(member chain.Contact) (err error) {
+		routes := []remote.Node{c.driver.reach(founder.Address, founder.Contact)}
 		forwarder := c.driver.node(cmp.Or(c.driver.forwarder(member), member.API))
-		signature, err := forwarder.Via(c.network, founder.Address, founder.Key).Possession(asking)
-		if errors.Is(err, context.DeadlineExceeded) {
-			return clientcore.ErrSilent
+		for _, place := range places {
+			routes = append(routes, forwarder.Via(c.network, place, founder.Key))
 		}
-		if err != nil {
-			return err
-		}
-		if !c.network.Possessed(founder.Key, chain.PossessionDigest(c.network, founder.Key), signature) {
-			return fmt.Errorf("%w: the proof of possession is false", chain.ErrInvalid)
-		}
-		proof = chain.Endorsement{Key: founder.Key, Signature: signature}
-		return nil
+		proof, err = askPossession(ctx, c.network, founder.Key, routes)
+		return err
 	})
 	return proof, err
+}
+
+// askPossession returns the first sound proof that comes by any route.
+func askPossession(
+	ctx context.Context, n *chain.Network, founder quorum.PublicKey, routes []remote.Node,
+) (chain.Endorsement, error) {
+	ctx, cancel := context.WithTimeout(ctx, stampTime/2)
+	defer cancel()
+	proofs := make(chan quorum.Signature, len(routes))
+	var asking sync.WaitGroup
+	for _, route := range routes {
+		asking.Go(func() {
+			proof, err := route.Possession(ctx)
+			if err == nil && n.Possessed(founder, chain.PossessionDigest(n, founder), proof) {
+				proofs <- proof
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	if len(proofs) == 0 {
+		return chain.Endorsement{}, clientcore.ErrSilent
+	}
+	return chain.Endorsement{Key: founder, Signature: <-proofs}, nil
 }

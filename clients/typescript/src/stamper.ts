@@ -66,16 +66,21 @@ export function stamper(verifier: Verifier, file: string): (source: string, sign
   }
 
   /**
-   * Calls the founders through a member, since they may have moved from where the network file lists them.
+   * Asks wherever a founder may be: as the network file lists it, and in the section where it signed.
    * An absent one must not keep the file from its stamp: its proof can be added at any time.
    */
   async function proveFounders(source: string, over: AbortSignal): Promise<void> {
     const forwarder = source.replace(/\/via\/\w+\/\w+$/, "");
-    await Promise.allSettled(unproven.map(async ({ key, address }) => {
-      const ask = (signal: AbortSignal) => api.possession(api.via(forwarder, address, key).api, signal);
-      const proof = { key, signature: await within(stampTime / 2, over, ask) };
-      must(possesses(verifier.network, proof), "a founder's proof of possession is false");
-      possessions.push(proof);
+    await Promise.allSettled(unproven.map(async ({ key, address, api: listed }) => {
+      const places = [address, receipt!.attestation.claim.stream.recipient];
+      const routes = places.map((place) => api.via(forwarder, place, key).api);
+      if (listed.length > 0 && forwarder === source) routes.push(new TextDecoder().decode(listed));
+      const ask = (signal: AbortSignal) => Promise.any(routes.map(async (route) => {
+        const proof = { key, signature: await api.possession(route, signal) };
+        must(possesses(verifier.network, proof), "a founder's proof of possession is false");
+        return proof;
+      }));
+      possessions.push(await within(stampTime / 2, over, ask));
       unproven = unproven.filter((founder) => founder.key !== key);
       const founders = base64.encode(encode(Possessions, possessions));
       file = JSON.stringify({ ...JSON.parse(file.trimStart()), founders });
