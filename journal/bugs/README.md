@@ -59,8 +59,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A node stays down or out
 
-- [HG33](HG33.md): While one anchor is down and another waits after a restart, applicants use up their address's slots, and then cannot join for a week. (`TestOpenBugs/HG33`)
-- [HG40](HG40.md): A node that is restored from `node.key` alone, at a new address, usually loses its seat and its ticket, and is out for four hours. (`TestOpenBugs/HG40`)
 - [KN14](KN14.md): A handover never ends while the syncs of over a third take a minute. `leave` and rejoining can wait for ever, and a gateway can take twice its memory limit. (`TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute`)
 
 ## Collapse under overload

@@ -54,6 +54,7 @@ type Applicant struct {
 // answer is the latest from one anchor.
 type answer struct {
 	heard, reached time.Time
+	section        *address.Prefix // in which the node has a seat
 	peer.Dialled
 }
 
@@ -178,6 +179,9 @@ func (a *Applicant) Dialled(from quorum.PublicKey, m *peer.Dialled) {
 	if seat < 0 {
 		return
 	}
+	if len(m.Waits) == 0 {
+		a.answers[seat].section = m.Seat
+	}
 	if a.answers[seat].heard = e.Now; len(m.Waits) != a.rules.Slots || a.certified != nil {
 		return
 	}
@@ -192,6 +196,21 @@ func (a *Applicant) Dialled(from quorum.PublicKey, m *peer.Dialled) {
 	}
 }
 
+// Section returns where the node has a seat, if more anchors say so than a ticket can do without.
+func (a *Applicant) Section() (address.Prefix, bool) {
+	terms, named := a.env.Net.Latest(), map[address.Prefix]int{}
+	for _, answer := range a.answers {
+		if answer.section == nil {
+			continue
+		}
+		named[*answer.section]++
+		if named[*answer.section] > len(terms.Anchors)-terms.Threshold {
+			return *answer.section, true
+		}
+	}
+	return address.Prefix{}, false
+}
+
 // certify returns a ticket without proofs, if most anchors have signed a claim that outlasts the one in hand.
 func (a *Applicant) certify(claim *ticket.Claim) *ticket.Ticket {
 	e := a.env
@@ -200,6 +219,9 @@ func (a *Applicant) certify(claim *ticket.Claim) *ticket.Ticket {
 	}
 	if a.holds() && !claim.Expires.After(a.Ticket.Expires) {
 		return nil
+	}
+	if a.Claim != nil && a.Claim.Replaces(*claim) {
+		return nil // the anchors that have signed the later claim would not keep this one
 	}
 	terms, rules := claim.Rules(e.Net, e.Now) // of an earlier revision, if the node has lost its disk since
 	if rules == nil {

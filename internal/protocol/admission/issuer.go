@@ -37,6 +37,7 @@ type Issuer struct {
 	env      *env.Env
 	dialling []application
 	swept    []byte // the key of the last account that was looked over
+	holders  holders
 	register
 
 	under   quorum.Hash // the revision that the rest is for
@@ -89,15 +90,19 @@ func (s *Issuer) secretsFor(claim *ticket.Claim) ticket.Secrets {
 	return s.opened[claim.Under]
 }
 
-// Apply has an applicant dialled back.
-func (s *Issuer) Apply(from quorum.PublicKey, m *peer.Apply) {
+// Apply has an applicant dialled back. If one of the sections' keys seats it, it is told which.
+func (s *Issuer) Apply(from quorum.PublicKey, m *peer.Apply, heads ...chain.Trusted) {
 	if !s.named() || (m.Claim != nil && (m.Claim.Node != from || m.Claim.IP != m.IP)) {
 		return
 	}
 	contact := chain.Contact{Key: from, Endpoint: netip.AddrPortFrom(netip.AddrFrom4(m.IP), uint16(m.Port)).String()}
 	s.dialling = slices.DeleteFunc(s.dialling, func(a application) bool { return a.Key == from })
 	s.dialling = append(s.dialling[max(0, len(s.dialling)+1-maxDialling):], application{contact, m})
-	s.env.Send(chain.Contact{Key: from}, new(peer.Dialled))
+	answer := new(peer.Dialled)
+	if i := slices.IndexFunc(heads, func(key chain.Trusted) bool { return key.Roster.Has(from) }); i >= 0 {
+		answer.Seat = &heads[i].Prefix
+	}
+	s.env.Send(chain.Contact{Key: from}, answer)
 	if from == s.env.Self.Key {
 		s.Reached(contact) // a node cannot dial itself, and the other anchors will
 	} else {
@@ -123,9 +128,16 @@ func (s *Issuer) Reached(contact chain.Contact) {
 	e.Store.Put(key, wire.Encode(&account))
 	answer := new(peer.Dialled)
 	for slot := range limits.Slots {
-		answer.Waits = append(answer.Waits, peer.Wait(account.Wait(limits, e.Now, slot)))
+		wait := account.Wait(limits, e.Now, slot, contact.Key)
+		if !s.serving() {
+			wait = max(wait, limits.Every()) // A claim that too few sign still costs its hours.
+		}
+		answer.Waits = append(answer.Waits, peer.Wait(wait))
 	}
 	claim, paid := account.Paid(contact.Key)
+	if held, ok := s.held(contact.Key); ok && held.Issued.After(claim.Issued) {
+		claim, paid = held, true // another address paid for it
+	}
 	if !paid {
 		e.Send(contact, answer)
 		return
@@ -155,5 +167,8 @@ func (s *Issuer) sweep() {
 	})
 	for _, key := range idle {
 		s.env.Store.Delete(key)
+	}
+	if s.swept == nil {
+		s.holders.forgetExpired(s.env.Now)
 	}
 }

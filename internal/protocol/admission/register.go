@@ -182,6 +182,7 @@ func (s *Issuer) keep(t ticket.Ticket) bool {
 		return false
 	}
 	s.env.Store.Put(accountKey(t.IP), wire.Encode(&account))
+	s.index().add(t.Claim)
 	return true
 }
 

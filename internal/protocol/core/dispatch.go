@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -112,7 +113,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 	case *peer.Moved:
 		n.directory.Moved(from, m)
 	case *peer.Ask:
-		n.trust.Server.Ask(from, m)
+		n.trust.Ask(from, m)
 	case *peer.Tell:
 		n.trust.Tell(from, m)
 		n.membership.Recovery.KeyCheck.Tell(from, m)
@@ -163,7 +164,7 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.Revisions.Revised(m)
 
 	case *peer.Apply:
-		n.issuer.Apply(from, m)
+		n.issuer.Apply(from, m, n.atlas.Heads(address.Prefix{})...)
 	case *peer.Dialled:
 		n.applicant.Dialled(from, m)
 	case *peer.Draw:

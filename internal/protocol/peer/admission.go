@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/ticket"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -30,6 +31,9 @@ type Dialled struct {
 	// Claim is the last that the anchor has signed for the node. The signature leaves only once that is on disk.
 	Claim     *ticket.Claim
 	Signature quorum.Signature
+
+	// Seat is the section whose roster has the node. It comes only in the answer before the dial.
+	Seat *address.Prefix
 }
 
 // Wait is a duration.
@@ -44,6 +48,7 @@ func (m *Dialled) Code(c *wire.Coder) {
 	if wire.Optional(c, &m.Claim); m.Claim != nil {
 		m.Signature.Code(c)
 	}
+	wire.Optional(c, &m.Seat)
 }
 
 // Draw shows an anchor a certified claim, and asks for its VRF proofs.

@@ -45,6 +45,7 @@ type Joiner struct {
 
 	timer     env.Timer
 	scouting  *address.Address // where an anchor is about to move
+	visited   *address.Prefix  // the last section in which the anchors said that it has a seat
 	attempts  int              // for the present address
 	requested time.Time        // when it last asked to join, until it knows what came of that
 	drawn     time.Time        // when it last drew an address, perhaps while it had a seat elsewhere
@@ -93,6 +94,7 @@ func (j *Joiner) step() {
 	if j.scouting != nil {
 		j.scout(j.scouting)
 	}
+	j.seekSeat()
 	j.wander()
 	j.trust.Poll(j.atlas.Home(), j.attempt)
 }
@@ -111,6 +113,9 @@ func (j *Joiner) attempt() {
 	}
 	if j.beingRecalled() {
 		return // it was released for the section that recalls it, whose next probe will take it there
+	}
+	if resuming := j.resumeSeat(own); resuming {
+		return
 	}
 	place, held, entitled := j.applicant.Entry()
 	if !entitled || (s.Placed && own.Census == nil) {
@@ -143,6 +148,35 @@ func (j *Joiner) Hello(from quorum.PublicKey, hello *peer.Hello) {
 	if confirmed := j.unlisted.note(j.atlas.Own().Trusted, from, hello); confirmed && !j.standing.Unused {
 		j.Hurry()
 	}
+}
+
+// unvisitedSeat returns the section in which the anchors say that a node without a place has a seat.
+// That section's probes would recall the node, but miss it if it has a new endpoint.
+func (j *Joiner) unvisitedSeat() (address.Prefix, bool) {
+	if j.standing.Placed || j.atlas.Anchor() {
+		return address.Prefix{}, false
+	}
+	section, named := j.applicant.Section()
+	return section, named && (j.visited == nil || *j.visited != section)
+}
+
+// seekSeat visits that section, since a newcomer can check no key of a section elsewhere.
+func (j *Joiner) seekSeat() {
+	if section, ok := j.unvisitedSeat(); ok {
+		j.visited, j.attempts = &section, 0
+		j.atlas.Move(section.First(), chain.Home)
+	}
+}
+
+// resumeSeat takes the seat that a visit has found. It reports whether it has, or a visit is still to come.
+func (j *Joiner) resumeSeat(own *atlas.Section) bool {
+	if j.visited != nil && !j.standing.Placed && own.Roster.Has(j.env.Self.Key) {
+		j.env.Log.Info("has found the seat of which the anchors told it", "key", own.Ref)
+		j.returnTo(own.Prefix)
+		return true
+	}
+	_, unvisited := j.unvisitedSeat()
+	return unvisited
 }
 
 // wander has a node that has no place visit another section, if the last has shown it no live key and so may have

@@ -12,7 +12,9 @@ import (
 
 // Account is all that one anchor remembers of one IP address.
 //
-// Any two certificates share an honest anchor, which signs one claim for a slot at a time. So a slot never has two tickets that are good at once.
+// An anchor signs for one node in a slot at a time. The node may replace a claim that the anchor does not keep, since
+// too few may have signed it, and the anchor then never keeps the earlier claim. The signers of one claim and the
+// keepers of another share an honest anchor. So a slot yields one place in a ticket's lifetime.
 type Account struct {
 	Seen   time.Time     // when the address last answered
 	Credit time.Duration // for how long it has, since its last ticket
@@ -64,11 +66,22 @@ func (l Limits) Fresh(n *chain.Network, now time.Time, m *Claim) bool {
 // Once that is on disk, the anchor may sign.
 func (a *Account) Spend(n *chain.Network, limits Limits, now time.Time, m Claim) {
 	worded := m == limits.NewClaim(n, m.Issued, m.Node, m.IP, m.Slot)
-	if !worded || !limits.Fresh(n, now, &m) || m.Slot >= limits.Slots || a.Wait(limits, now, m.Slot) > 0 {
+	if !worded || !limits.Fresh(n, now, &m) || m.Slot >= limits.Slots || a.Wait(limits, now, m.Slot, m.Node) > 0 {
 		return
 	}
+	sameSlot := func(s Spent) bool { return s.Slot == m.Slot }
+	if i := slices.IndexFunc(a.Spent, sameSlot); i >= 0 && !m.Replaces(a.Spent[i].Claim) {
+		return
+	}
+	a.Spent = slices.DeleteFunc(a.Spent, sameSlot)
 	// A claim that is backdated frees its slot no sooner for that.
 	a.Credit, a.Spent = 0, append(a.Spent, Spent{m, chain.Millis(now.Add(limits.Lifetime + n.Params.Skew))})
+}
+
+// Replaces reports whether a claim is a later one of the same node for the same slot.
+func (m *Claim) Replaces(old Claim) bool {
+	sameSlot := m.IP == old.IP && m.Slot == old.Slot
+	return sameSlot && m.Node == old.Node && m.Issued.After(old.Issued)
 }
 
 // Keeps reports whether the account has a claim's certificate.
@@ -82,6 +95,9 @@ func (a *Account) Keep(n *chain.Network, now time.Time, t Ticket) bool {
 	if slices.ContainsFunc(a.Kept, func(old Ticket) bool { return old.Slot == t.Slot }) {
 		return false
 	}
+	if slices.ContainsFunc(a.Spent, func(s Spent) bool { return s.Replaces(t.Claim) }) {
+		return false
+	}
 	if _, err := t.certified(n, now); err != nil {
 		return false
 	}
@@ -89,11 +105,12 @@ func (a *Account) Keep(n *chain.Network, now time.Time, t Ticket) bool {
 	return true
 }
 
-// Wait returns how much longer the address must go on answering before it can have a slot.
-func (a *Account) Wait(limits Limits, now time.Time, slot int) time.Duration {
+// Wait returns how much longer the address must go on answering before a node there can have a slot.
+func (a *Account) Wait(limits Limits, now time.Time, slot int, node quorum.PublicKey) time.Duration {
 	wait := max(limits.DialBack-a.Credit, 0)
 	for _, s := range a.Spent {
-		if s.Slot == slot {
+		replaceable := s.Node == node && now.Before(s.Expires) && !a.Keeps(s.Claim)
+		if s.Slot == slot && !replaceable {
 			wait = max(wait, s.Until.Sub(now))
 		}
 	}

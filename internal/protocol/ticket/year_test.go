@@ -187,7 +187,8 @@ func (y *year) attack(t *testing.T) {
 	for _, ip := range y.ips {
 		for try := range 3 * y.Slots {
 			slot, first, second := try/3, 1+try%3, 1+(try+1)%3
-			if y.anchors[first].accounts[ip].Wait(y.Limits, y.Now, slot)+y.anchors[second].accounts[ip].Wait(y.Limits, y.Now, slot) > 0 {
+			one, other, newKey := y.anchors[first].accounts[ip], y.anchors[second].accounts[ip], quorum.PublicKey{31: 1}
+			if one.Wait(y.Limits, y.Now, slot, newKey)+other.Wait(y.Limits, y.Now, slot, newKey) > 0 {
 				continue
 			}
 			held, _ := y.certify(y.NewClaim(y.Network, y.Now, y.newKey(1), ip, slot), 0, first, second)

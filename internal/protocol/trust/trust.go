@@ -208,6 +208,15 @@ func (t *Trust) Tick() {
 	}
 }
 
+// Ask answers a peer's question. A peer that names an unknown revision is greeted, so that it offers the revision:
+// a node in no section gets no other Hello.
+func (t *Trust) Ask(from quorum.PublicKey, m *peer.Ask) {
+	if m.Revision != (quorum.Hash{}) && !t.env.Net.Knows(m.Revision) {
+		t.SendHello(from)
+	}
+	t.Server.Ask(from, m)
+}
+
 // SendHello tells a node that is behind where this one stands.
 func (t *Trust) SendHello(to quorum.PublicKey) { t.transmit(to, t.NewHello(false)) }
 
