@@ -56,12 +56,13 @@ type Store struct {
 
 	committed, synced atomic.Uint64 // numbers of turns; only those that wrote count
 
-	deleted    [2][]byte      // the bounds of the mail that has been, since the last Reclaim
-	unfreed    [2][]byte      // those of the last Reclaim, if it had no room; reclaiming guards them
-	reclaiming sync.Mutex     // held while one is at work
-	filling    sync.WaitGroup // a filter
-	open       context.Context
-	closing    context.CancelFunc
+	deleted      [2][]byte      // the bounds of the mail that has been, since the last Reclaim
+	newlyDeleted bool           // some mail has been since Reclaim last spilled
+	unfreed      [2][]byte      // those of the last Reclaim, if it had no room; reclaiming guards them
+	reclaiming   sync.Mutex     // held while one is at work
+	filling      sync.WaitGroup // a filter
+	open         context.Context
+	closing      context.CancelFunc
 
 	once   sync.Once
 	err    error
@@ -75,6 +76,7 @@ func Open(dir string, fs vfs.FS) (*Store, error) {
 		fs = Disk()
 	}
 	s := &Store{failed: make(chan struct{}), log: log{fs: fs, dir: dir}, deleted: [2][]byte{{0}, {0xff}}}
+	s.newlyDeleted = true
 	s.open, s.closing = context.WithCancel(context.Background())
 	opened := make(chan error, 1)
 	go func() { opened <- s.start() }() // Pebble retries some failures for ever

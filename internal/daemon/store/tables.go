@@ -169,7 +169,10 @@ func (s *Store) due() bool {
 }
 
 // spill starts to write out the recent writes, which end with a whole turn. The channel is closed when that is over.
-func (s *Store) spill() <-chan struct{} {
+func (s *Store) spill() <-chan struct{} { return s.spillThen(func() error { return nil }) }
+
+// spillThen is spill with a last step, during which nothing else writes to the tables.
+func (s *Store) spillThen(last func() error) <-chan struct{} {
 	if s.spills++; time.Since(s.spilled) >= 2*spillEvery {
 		s.spills = 0
 	}
@@ -180,59 +183,11 @@ func (s *Store) spill() <-chan struct{} {
 		defer close(over)
 		if s.fail(s.ingest(s.log.fs.PathJoin(s.log.dir, "draft.sst"), snapshot)); s.Err() == nil {
 			s.flushed.Store(turn)
+			s.fail(last())
 			s.written <- struct{}{}
 		}
 	}()
 	return over
-}
-
-// noteDeleted widens the bounds for Reclaim. Nothing but mail is worth rewriting tables for.
-func (s *Store) noteDeleted(key []byte) {
-	if key[0] == kv.Bodies || key[0] == kv.Kept {
-		s.widen(key)
-	}
-}
-
-func (s *Store) widen(key []byte) {
-	if s.deleted[0] == nil || bytes.Compare(key, s.deleted[0]) < 0 {
-		s.deleted[0] = bytes.Clone(key)
-	}
-	if bytes.Compare(key, s.deleted[1]) > 0 {
-		s.deleted[1] = bytes.Clone(key)
-	}
-}
-
-// Reclaim starts to free the room of mail that has been deleted, which otherwise waits for further writes. It is
-// for a full disk, and may be called often, between turns: it rewrites tables for at most a tenth of the time.
-func (s *Store) Reclaim() {
-	if len(s.written) > 0 {
-		s.fail(s.settle())
-	}
-	if s.later != nil || s.Err() != nil || !s.reclaiming.TryLock() {
-		return
-	}
-	if s.unfreed[0] != nil {
-		s.widen(s.unfreed[0])
-		s.widen(s.unfreed[1])
-	}
-	if s.unfreed = [2][]byte{}; s.deleted[0] == nil {
-		s.reclaiming.Unlock()
-		return
-	}
-	bounds, spilled := s.deleted, s.spill()
-	s.deleted = [2][]byte{}
-	go func() {
-		defer s.reclaiming.Unlock()
-		<-spilled
-		began := time.Now()
-		if s.db.Compact(s.open, bounds[0], append(bounds[1], 0), true) != nil { // Pebble reports a failure as it does for its own
-			s.unfreed = bounds
-		}
-		select {
-		case <-time.After(max(9*time.Since(began), restFor)):
-		case <-s.open.Done():
-		}
-	}()
 }
 
 // settle waits for a spill, if there is one, and forgets what it wrote.

@@ -51,7 +51,7 @@ var scripts = []script{
 	fixed("HG3"),
 	fixed("HG2"),
 	fixed("HG10"),
-	{bugID: "HG5", symptom: `[1-4] of 4 have no room`},
+	fixed("HG5"),
 	{bugID: "HG9", symptom: `a drain exits with 6`},
 	{bugID: "HG7", symptom: `has not printed a message`},
 	{bugID: "HG8", symptom: `the mailbox holds [1-9]`},

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -203,6 +204,27 @@ func TestASectionWhoseDisksAreFullRefusesMailAndServesReaders(t *testing.T) {
 	w.run(30 * time.Second)
 	w.must("the letter that waited", w.outcome(waiting))
 	w.must("the reply", w.try(reply))
+}
+
+func TestAFullDiskKeepsNoReadMailForPeersThatWereToldOfIt(t *testing.T) {
+	t.Parallel()
+	w, erin := newNetwork(t, 1).warm(), application("erin", 3)
+	in := w.from(application("friend", 0), erin, "")
+	w.must("some letters", w.try(in.write(3, 1000)))
+	w.run(3 * time.Minute) // in which the members compare their trees
+	for _, n := range w.nodes[seats:] {
+		w.turn(n, core.Disk{Full: true})
+	}
+	w.acknowledge(erin, in)
+	w.run(20 * time.Second)
+	for i, n := range w.nodes[seats:] {
+		n.store.Scan(kv.Key(kv.Bodies), kv.Beyond(kv.Key(kv.Bodies)), func(_, body []byte) bool {
+			if len(body) > 1000 { // the letter that warmed the network is unread
+				t.Errorf("member %d still stores a letter", i)
+			}
+			return true
+		})
+	}
 }
 
 func TestMembersTakeBackTheirWordThatTheyHaveNoRoom(t *testing.T) {

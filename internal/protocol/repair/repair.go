@@ -185,6 +185,9 @@ func (r *Repair) Sweep(keep []quorum.Hash, cursor []byte) []byte {
 	for _, c := range r.Copies.running {
 		keep = append(keep, c.From, c.Root)
 	}
+	if r.States.DiskFull() {
+		r.offered = quorum.Hash{} // It would keep mail that has been read until the next peer asks, minutes later.
+	}
 	cursor = r.ledger.Versions.Sweep(append(keep, r.offered, r.Orphans.root(), r.atlas.Table.Live().Root), cursor)
 	if r.ledger.Versions.SweptEnough(cursor) && !r.States.DiskFull() {
 		return nil
