@@ -10,28 +10,14 @@ import (
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
 )
 
-// awaited stands in the journal for a confirmation that has been asked for, and has not come.
-const awaited = "-"
-
-func answerKey(id quorum.Hash, recipient client.Identity) []byte {
-	return append(id[:], recipient[:]...)
-}
-
-// keepConfirmation saves a confirmation that is awaited, since the network drops its letter once that is acknowledged.
+// keepConfirmation saves a confirmation, since the network drops its letter once that is acknowledged.
 func (j *journal) keepConfirmation(f *mail.Confirmation) error {
 	if f == nil {
 		return nil
 	}
-	return j.change(func(tx *boltfile.Tx) error {
-		bucket, key := tx.Bucket(confirmationBucket), answerKey(f.Letter, client.Identity(f.Recipient))
-		if string(bucket.Get(key)) != awaited {
-			return errUnchanged
-		}
-		return bucket.Put(key, wire.Encode(f))
-	})
+	return j.keepAnswer(confirmationBucket, answerKey(f.Letter, client.Identity(f.Recipient)), wire.Encode(f))
 }
 
 // confirmation returns a delivered record's confirmation, or nil.
@@ -71,9 +57,15 @@ func (g *Gateway) aboutAnswer(serve func(ctx, patience context.Context, w http.R
 		}
 		defer cancel()
 		kept, err := g.deliveredRecord(r)
-		if err == nil {
-			err = serve(r.Context(), ctx, w, kept)
+		if err != nil {
+			return err
 		}
+		if e, stage := g.inLog(kept.Key); stage == arrived && kept.Dossier == nil {
+			if err := g.mustSave(g.journal.adopt(&e)); err != nil {
+				return err
+			}
+		}
+		err = serve(r.Context(), ctx, w, kept)
 		if errors.Is(err, client.ErrIncomplete) {
 			return problem{err, http.StatusServiceUnavailable}
 		}
@@ -86,8 +78,8 @@ func (g *Gateway) aboutAnswer(serve func(ctx, patience context.Context, w http.R
 }
 
 func (g *Gateway) serveConfirmation(ctx, patience context.Context, w http.ResponseWriter, r *record) error {
-	if r.Envelope == nil || !r.Envelope.Confirm {
-		return problem{errors.New("the message was not posted here with confirm=true"), http.StatusConflict}
+	if !r.mayBeConfirmed() {
+		return problem{errors.New("the message was not posted with confirm=true"), http.StatusConflict}
 	}
 	f, err := g.journal.confirmation(r)
 	if f == nil && err == nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // keySet is what the pages of a log say together. Their order does not matter, and none does harm twice.
@@ -17,6 +18,7 @@ type keySet struct {
 	mu       sync.Mutex
 	claims   map[term]map[string]keptEntry // none has a receipt or is of a term before whole
 	receipts map[blockID][]keptEntry       // none is spent
+	keyOf    map[quorum.Hash]string        // of those receipts, by their IDs
 	spent    map[blockID]keptBlock
 	factSize int // of the receipts and the spent keys, in pages
 
@@ -41,7 +43,7 @@ type (
 func newKeySet() *keySet {
 	return &keySet{
 		claims: map[term]map[string]keptEntry{}, receipts: map[blockID][]keptEntry{}, spent: map[blockID]keptBlock{},
-		changed: make(chan struct{}),
+		keyOf: map[quorum.Hash]string{}, changed: make(chan struct{}),
 	}
 }
 
@@ -50,6 +52,14 @@ func (s *keySet) get(key string) (entry, stage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.find(key)
+}
+
+// withReceipt returns the entry whose receipt has an ID, if there is one.
+func (s *keySet) withReceipt(id quorum.Hash) (entry, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, stage := s.find(s.keyOf[id])
+	return e, stage == arrived
 }
 
 func (s *keySet) find(key string) (entry, stage) {
@@ -131,6 +141,7 @@ func (s *keySet) addReceipt(e entry, edition uint64) {
 		s.receipts[id][i].edition = max(s.receipts[id][i].edition, edition)
 	} else if !s.spent[id].numbers.has(number) {
 		s.receipts[id] = append(s.receipts[id], keptEntry{e, number, edition})
+		s.keyOf[e.Receipt.ID] = e.Key
 		s.factSize += len(wire.Encode(&e))
 	}
 	for _, claims := range s.claims {
@@ -156,6 +167,7 @@ func (s *keySet) addSpent(b block, edition uint64) {
 	s.receipts[b.ID] = slices.DeleteFunc(s.receipts[b.ID], func(e keptEntry) bool {
 		gone := b.Numbers.has(e.number)
 		if gone {
+			delete(s.keyOf, e.Receipt.ID)
 			s.factSize -= len(wire.Encode(&e.entry))
 		}
 		return gone

@@ -18,14 +18,6 @@ import (
 // it is acknowledged. It is an Event. That of a file has no payload.
 var replyBucket = []byte("replies")
 
-// awaitReply makes a place for a record's reply, if it is delivered. No other reply is kept, since anyone can send one.
-func awaitReply(tx *boltfile.Tx, r *record) error {
-	if r.Receipt == nil {
-		return nil
-	}
-	return tx.Bucket(replyBucket).Put(answerKey(r.Receipt.ID, r.To), []byte(awaited))
-}
-
 // openReplies makes that bucket, with places for the records of a journal that had none. Its sequence says that is done.
 func openReplies(tx *boltfile.Tx) error {
 	bucket, err := tx.CreateBucketIfNotExists(replyBucket)
@@ -33,21 +25,22 @@ func openReplies(tx *boltfile.Tx) error {
 		return err
 	}
 	_, err = bucket.NextSequence()
-	return errors.Join(err, eachRecord(tx, awaitReply))
+	return errors.Join(err, eachRecord(tx, awaitAnswers))
 }
 
-// keepReply saves a letter, if it is a reply that is awaited.
+// keepReply saves a letter, if it is a reply that its section has proved.
 func (j *journal) keepReply(letter *client.Letter) error {
 	if letter.Answers == (quorum.Hash{}) || letter.Confirmation != nil || letter.Incomplete {
 		return nil
 	}
-	return j.change(func(tx *boltfile.Tx) error {
-		bucket, key := tx.Bucket(replyBucket), answerKey(letter.Answers, letter.From)
-		if string(bucket.Get(key)) != awaited || letter.Proof != client.BySection {
-			return errUnchanged
-		}
-		return put(bucket, key, EventOf(letter, time.Now()))
-	})
+	if letter.Proof != client.BySection {
+		return nil
+	}
+	event, err := json.Marshal(EventOf(letter, time.Now()))
+	if err != nil {
+		return err
+	}
+	return j.keepAnswer(replyBucket, answerKey(letter.Answers, letter.From), event)
 }
 
 // reply returns a delivered record's reply, or nil.

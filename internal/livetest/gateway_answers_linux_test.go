@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/gateway"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 type leased struct {
@@ -27,11 +29,29 @@ func (g *gatewayProcess) takeLease() gateway.Event {
 	return leases[0].Letter
 }
 
+// takeAll acknowledges so many letters, and waits until the mailbox is empty.
+func (g *gatewayProcess) takeAll(me *quorum.Secret, count int) {
+	for range count {
+		g.takeLease()
+	}
+	for len(g.drain(me)) > 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 // haveAnswered posts a key, and returns once its recipient's reply and confirmation have their receipts.
 func (g *gatewayProcess) haveAnswered(key, text string) {
 	bob := g.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})
+	g.postQuestion(key, bob)
+	g.answerAll(bob, text)
+}
+
+func (g *gatewayProcess) postQuestion(key string, bob *client.Client) {
 	g.fetch(http.StatusOK, "POST", fmt.Sprint("/v1/messages?wait=120&confirm=true&to=", bob.Identity()), key, nil)
 	g.fetch(http.StatusNoContent, "GET", "/v1/messages/"+key+"/reply?wait=0", "", nil)
+}
+
+func (g *gatewayProcess) answerAll(bob *client.Client, text string) {
 	deliver := func(sending *client.Sending, err error) {
 		g.check(err)
 		_, err = sending.Delivered(g.ctx)
@@ -64,12 +84,7 @@ func gatewayKnowsOfRepliesThatItsProgramHasTaken(l *live) {
 	g := l.gateway("--leases")
 	g.haveAnswered("small", "yes")
 	g.haveAnswered("file", strings.Repeat("x", 2*mail.MaxSingle))
-	for range 4 {
-		g.takeLease()
-	}
-	for len(l.drain(me)) > 0 { // until the acknowledgements have gone round
-		time.Sleep(100 * time.Millisecond)
-	}
+	g.takeAll(me, 4)
 	g.kill()
 	g.start()
 	l.contains(string(g.fetch(http.StatusOK, "GET", "/v1/messages/small/reply?wait=0", "", nil)), `"yes"`)
@@ -106,5 +121,28 @@ func gatewayDropsFetchedMailThatIsDiscarded(l *live) {
 		if got := next().Text; got != "wanted" {
 			l.Errorf("%+v: the program gets %q", c, got)
 		}
+	}
+}
+
+// The journal lacks the key whose answers come, and the program takes those before it asks about the key.
+func gatewayKeepsAnswersToKeysThatOnlyItsLogHas(l *live) {
+	me := l.name("me", "00")
+	bob := l.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})
+	state := func() string { return l.stateOf("me", "gateway") }
+	harm := func() { l.check(os.RemoveAll(state())) }
+	for _, key := range []string{"lost", "restored"} {
+		g := l.gateway()
+		g.postQuestion(key, bob)
+		g.kill()
+		harm()
+		g.answerAll(bob, "yes")
+		g = l.gateway("--leases")
+		g.takeAll(me, 2)
+		g.kill()
+		g.start()
+		l.contains(string(g.fetch(http.StatusOK, "GET", "/v1/messages/"+key+"/reply?wait=0", "", nil)), `"yes"`)
+		g.fetch(http.StatusOK, "GET", "/v1/messages/"+key+"/confirmation?wait=0", "", nil)
+		g.kill()
+		harm = l.backUp(state())
 	}
 }
