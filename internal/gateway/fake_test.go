@@ -89,6 +89,7 @@ func (b *fakeMailbox) snapshot(l *keyLog) *keyLog {
 	from, to := l.keys, c.keys
 	to.spent, to.factSize = maps.Clone(from.spent), from.factSize
 	to.newest, to.whole, to.edition = from.head()
+	to.wholeEdition, to.opened = from.wholeEdition, maps.Clone(from.opened)
 	for t, claims := range from.claims {
 		to.claims[t] = maps.Clone(claims)
 	}

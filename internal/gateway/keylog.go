@@ -26,6 +26,8 @@ import (
 //
 // Whoever opens a later term after that reading finds the claims, and carries them on. A gateway that has no
 // rival takes the first two steps once. Receipts and deletions need no term, since nothing undoes them.
+//
+// A full log may have no room for step 2. Its claims are then decided by a reading alone: see keySet.isDecided.
 
 const (
 	// LeastMailbox is what a log needs to be cleaned before it is full. A node refuses a lower setting.
@@ -170,9 +172,24 @@ func (l *keyLog) settle(ctx context.Context, offers []offer, asked bool) ([]verd
 			return nil, err
 		}
 	}
-	verdicts := make([]verdict, len(offers))
-	if asked {
-		return verdicts, l.refresh(ctx)
+	if !asked && !slices.Contains(l.judge(offers), granted) {
+		return make([]verdict, len(offers)), nil
+	}
+	return l.grantByReading(ctx, offers)
+}
+
+// grantByReading grants the offers whose claims are decided already, and writes nothing.
+func (l *keyLog) grantByReading(ctx context.Context, offers []offer) ([]verdict, error) {
+	read := l.keys.extent()
+	if err := l.refresh(ctx); err != nil {
+		return nil, err
+	}
+	verdicts, decided := l.judge(offers), map[pair]bool{}
+	for i, o := range slices.Backward(offers) { // a pair's offers are claimed in order
+		decided[o.pair()] = decided[o.pair()] || verdicts[i] == granted && l.keys.isDecided(o.Key, read)
+		if !decided[o.pair()] {
+			verdicts[i] = undecided
+		}
 	}
 	return verdicts, nil
 }
@@ -186,6 +203,9 @@ func (l *keyLog) writeAs(ctx context.Context, kind pageKind, c contents) error {
 		pages = append(pages, page{Kind: kind, Term: l.term, contents: part})
 		if kind == whole && latest != l.term && i < len(parts)-1 {
 			pages[i].Kind = restating
+		}
+		if kind == opening {
+			pages[i].Known = l.keys.extent()
 		}
 	}
 	stream, err := l.write(ctx, pages)
@@ -223,6 +243,9 @@ func (l *keyLog) commit(ctx context.Context, propose func() contents) error {
 func (l *keyLog) attempt(ctx context.Context, propose func() contents) error {
 	var restated contents
 	if !l.leads() {
+		if !l.mayOpenTerm() {
+			return errLogFull
+		}
 		newest, _, _ := l.keys.head()
 		l.term = term{Count: newest.Count + 1}
 		if err := l.confirm(ctx, opening, contents{}); err != nil {
@@ -251,7 +274,8 @@ func (l *keyLog) confirm(ctx context.Context, kind pageKind, c contents) error {
 func (l *keyLog) tidy(ctx context.Context) (cleaned bool, err error) {
 	letters := &l.letters
 	step := min(max(letters.size/8, leastCleaned/2), maxCleaned)
-	if letters.unread > step || letters.unread > 0 && l.isFull() {
+	grown := letters.unread > 0 || l.late.Load()
+	if letters.unread > step || grown && l.isFull() {
 		if err := l.read(ctx); err != nil {
 			return false, err
 		}

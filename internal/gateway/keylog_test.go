@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -256,10 +255,10 @@ func TestATermCountsOnlyOnceItIsWhole(t *testing.T) {
 func TestAStrangersLetterIsDropped(t *testing.T) {
 	withUser(t, 1<<20, func(u *user) {
 		stranger := &fakeWriter{box: u.fakeMailbox}
-		stranger.stream.Sender[0] = 9
+		stranger.stream.Sender[1] = 9
 		letter, _ := stranger.post(u.ctx, (&page{contents: contents{Spent: blocksOf([]string{"a"})}}).encode())
 		letter.Delivered(u.ctx)
-		if u.use("a") != 1 || u.sizes[client.Identity{9}] > 0 {
+		if u.use("a") != 1 || u.sizes[client.Identity{0, 9}] > 0 {
 			t.Error("the letter counts, or still takes room")
 		}
 	})
@@ -290,8 +289,8 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	entries := []formerEntry{{entry: entry{Key: "invoice-17"}}}
 	format0 := wire.Join([]byte{1, 1}, wire.Func(func(c *wire.Coder) { wire.List(c, &entries, 1) }))
 	for want, payload := range map[string][]byte{
-		"have format 0, and this build reads 1 to 3; to begin a new log, start it with a higher --key-log": format0,
-		"have format 4, and this build reads 1 to 3":                                                       {0, 4, 1},
+		"have format 0, and this build reads 1 to 4; to begin a new log, start it with a higher --key-log": format0,
+		"have format 5, and this build reads 1 to 4":                                                       {0, 5, 1},
 	} {
 		withUser(t, 1<<20, func(u *user) {
 			letter, _ := u.log.writers[0].post(u.ctx, payload)
@@ -314,37 +313,4 @@ func TestIdentitiesThatShareALogAreJudgedApart(t *testing.T) {
 	if claims := l.newClaims(offers).Entries; len(claims) != 1 {
 		t.Errorf("the claims are %v", claims)
 	}
-}
-
-// fillWithABacklog claims long keys until the log is full, each batch's receipts coming so many batches later.
-// It then deletes all, and fails if that makes no room.
-func (u *user) fillWithABacklog(lag int) error {
-	var batches [][]string
-	for !u.log.isFull() {
-		if late := len(batches) - lag; late >= 0 {
-			for _, key := range batches[late] {
-				u.log.receipts[key] = entry{Key: key, Receipt: &receipt{Verified: time.Now()}}
-			}
-		}
-		var offers []offer
-		for _, key := range randomKeys(maxClaims) {
-			offers = append(offers, offer{entry{Key: strings.Repeat(key, 6), Place: new(place)}})
-		}
-		var keys []string
-		for i, verdict := range u.settle(offers) {
-			if verdict == granted {
-				keys = append(keys, offers[i].Key)
-			}
-		}
-		batches = append(batches, keys)
-	}
-	u.live = append(u.live, slices.Concat(batches...)...)
-	u.forget(len(u.live))
-	time.Sleep(time.Minute)
-	return knownbug.If(u.use("after") == 0, "the log can make no room")
-}
-
-func TestDeletionsFreeALogThatABacklogHasFilled(t *testing.T) {
-	withUser(t, 1<<20, func(u *user) { u.check(u.fillWithABacklog(1)) })
-	withUser(t, 1<<20, func(u *user) { knownbug.Expect(u.t, "HG36", "can make no room", u.fillWithABacklog(10)) })
 }

@@ -23,7 +23,9 @@ type keySet struct {
 	factSize int // of the receipts and the spent keys, in pages
 
 	newest, whole term
-	edition       uint64 // the highest
+	edition       uint64          // the highest
+	wholeEdition  uint64          // the highest in whole
+	opened        map[term]extent // the terms after whole, with the Known of their openings
 	changed       chan struct{}
 }
 
@@ -43,7 +45,7 @@ type (
 func newKeySet() *keySet {
 	return &keySet{
 		claims: map[term]map[string]keptEntry{}, receipts: map[blockID][]keptEntry{}, spent: map[blockID]keptBlock{},
-		keyOf: map[quorum.Hash]string{}, changed: make(chan struct{}),
+		keyOf: map[quorum.Hash]string{}, opened: map[term]extent{}, changed: make(chan struct{}),
 	}
 }
 
@@ -107,8 +109,11 @@ func (s *keySet) merge(p page, stream [8]byte) {
 		s.newest = p.Term
 	}
 	if inTerm && p.Kind == whole && p.Term.compare(s.whole) > 0 {
-		s.whole = p.Term
+		s.whole, s.wholeEdition = p.Term, 0
 		maps.DeleteFunc(s.claims, func(t term, _ map[string]keptEntry) bool { return t.compare(s.whole) < 0 })
+	}
+	if inTerm {
+		s.noteExtent(&p)
 	}
 	for _, b := range p.Spent {
 		s.addSpent(b, p.Edition)
@@ -123,6 +128,36 @@ func (s *keySet) merge(p page, stream [8]byte) {
 	s.edition = max(s.edition, p.Edition)
 	close(s.changed)
 	s.changed = make(chan struct{})
+}
+
+func (s *keySet) noteExtent(p *page) {
+	maps.DeleteFunc(s.opened, func(t term, _ extent) bool { return t.compare(s.whole) <= 0 })
+	_, seen := s.opened[p.Term]
+	switch order := p.Term.compare(s.whole); {
+	case order == 0:
+		s.wholeEdition = max(s.wholeEdition, p.Edition)
+	case order > 0 && (!seen || p.Kind == opening):
+		s.opened[p.Term] = p.Known
+	}
+}
+
+// extent returns how far it has the newest term that is whole.
+func (s *keySet) extent() extent {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return extent{s.whole, s.wholeEdition}
+}
+
+// isDecided reports whether every later term must carry a key's entry on, given the extent before the last reading.
+// Whoever opens a term reads the log afterwards, and so finds each claim that was there before the opening.
+func (s *keySet) isDecided(key string, read extent) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, stage := s.find(key); stage != claimed {
+		return stage == arrived
+	}
+	lacks := func(e extent) bool { return e.Term != s.whole || e.Edition < s.claims[s.whole][key].edition }
+	return !lacks(read) && !slices.ContainsFunc(slices.Collect(maps.Values(s.opened)), lacks)
 }
 
 func (s *keySet) addClaim(e entry, in term, edition uint64) {
@@ -219,13 +254,22 @@ func (s *keySet) factsUpTo(edition uint64) (c contents) {
 // fitsIn reports whether all that it says takes fewer than so many bytes.
 func (s *keySet) fitsIn(room int) bool {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	room -= s.factSize
+	s.mu.Unlock()
+	return s.claimsFitIn(room)
+}
+
+// claimsFitIn is fitsIn for the claims alone.
+func (s *keySet) claimsFitIn(room int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, claim := range s.claims[s.whole] {
 		if room <= 0 {
 			break
 		}
-		room -= len(wire.Encode(&claim.entry))
+		if _, stage := s.find(claim.Key); stage == claimed {
+			room -= len(wire.Encode(&claim.entry))
+		}
 	}
 	return room > 0
 }

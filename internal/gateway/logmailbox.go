@@ -55,15 +55,13 @@ type (
 
 // logMailbox carries a log's pages between a keySet and the network. One goroutine uses it, and any may ask
 // whether it is full or unreadable.
-//
-// It has two writers. A full mailbox still has a share for a second sender, and with that share the log can record
-// deletions and be cleaned. So the writer with fewer bytes there is used only while a letter of the other is refused.
 type logMailbox struct {
 	keys    *keySet
 	reader  pageReader
-	writers [2]pageWriter
-	refused [2]atomic.Bool
+	writers [maxWriters]pageWriter
+	refused [maxWriters]atomic.Bool
 	room    chan struct{} // has an element once a letter that was refused has been taken
+	late    atomic.Bool   // such a letter has been taken since the last reading began
 	log     *slog.Logger
 	former  formerUses
 	// unreadable is why the reading that is under way has not ended, or nil.
@@ -108,6 +106,7 @@ func (m *logMailbox) read(ctx context.Context) error {
 	var unmarked []formerPage
 	known := maps.Clone(m.heads)
 	defer m.unreadable.Store(nil)
+	m.late.Store(false)
 	for m.letters.unread = 0; ; {
 		gap, err := m.drain(ctx, &unmarked)
 		// A refounding may have lost letters, but not from the keySet. Only what another copy wrote can be missing.
@@ -145,7 +144,7 @@ func (m *logMailbox) drain(ctx context.Context, unmarked *[]formerPage) (gap boo
 		}
 		var p page
 		switch {
-		case letter.From != m.writers[0].Identity() && letter.From != m.writers[1].Identity(): // anyone can write here
+		case !m.isWriter(letter.From): // anyone can write here
 			if err := m.reader.AckInStream(letter); err != nil {
 				return false, err
 			}
@@ -173,15 +172,9 @@ func (m *logMailbox) merge(p page, in *mail.Message) {
 // write gives pages their editions, and returns the stream that has taken the last, once the keySet has them.
 // After errNotWritten they may yet arrive, and can be written again at once. After errLogFull nothing was sent.
 func (m *logMailbox) write(ctx context.Context, pages []page) (stream [8]byte, err error) {
-	writer := 0
-	if m.letters.sizes[m.writers[1].Identity()] > m.letters.size/2 {
-		writer = 1
-	}
-	if m.refused[writer].Load() {
-		writer = 1 - writer
-	}
-	if m.refused[writer].Load() {
-		return stream, errLogFull
+	writer, err := m.freeWriter()
+	if err != nil {
+		return stream, err
 	}
 	for len(pages) > 0 {
 		posted, err := m.post(ctx, m.writers[writer], pages[:min(len(pages), maxPosted)])
@@ -192,7 +185,7 @@ func (m *logMailbox) write(ctx context.Context, pages []page) (stream [8]byte, e
 			delivery, err := m.await(ctx, posted[i])
 			switch {
 			case errors.Is(err, mail.ErrMailboxFull):
-				m.awaitRoom(ctx, writer, posted[len(posted)-1])
+				m.awaitRoom(ctx, writer, posted[i:])
 				return stream, errNotWritten
 			case errors.Is(err, mail.ErrConflict):
 				return stream, errNotWritten
@@ -240,14 +233,18 @@ func (m *logMailbox) await(ctx context.Context, letter posting) (client.Delivery
 	}
 }
 
-// awaitRoom sets a writer aside until its last letter, which its client goes on offering, has been taken.
-func (m *logMailbox) awaitRoom(ctx context.Context, writer int, last posting) {
+// awaitRoom sets a writer aside until its letters, which its client goes on offering, have been taken.
+// The first of those may fill the mailbox again, so each one calls for cleaning.
+func (m *logMailbox) awaitRoom(ctx context.Context, writer int, letters []posting) {
 	m.log.Warn("the gateway takes no new messages", "reason", errLogFull)
 	m.refused[writer].Store(true)
 	go func() {
-		_, _ = last.Delivered(ctx) // after a failure the writer has a new stream, and may try again
-		m.refused[writer].Store(false)
-		signal(m.room)
+		for i, letter := range letters {
+			_, _ = letter.Delivered(ctx) // after a failure the writer has a new stream, and may try again
+			m.refused[writer].Store(i < len(letters)-1)
+			m.late.Store(true)
+			signal(m.room)
+		}
 	}()
 }
 

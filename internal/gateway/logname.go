@@ -87,16 +87,6 @@ func (j *journal) saveLogName(name logName) error {
 	return j.db.Update(func(tx *boltfile.Tx) error { return put(tx.Bucket(logBucket), logBucket, name) })
 }
 
-// logWriter is a client that writes to the log's identity.
-type logWriter struct {
-	*client.Client
-	to client.Identity
-}
-
-func (w logWriter) post(ctx context.Context, payload []byte) (posting, error) {
-	return w.Send(ctx, w.to, payload)
-}
-
 // searching has an element for each search in the process. Many new identities must leave cores to those at work.
 var searching = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
@@ -129,16 +119,13 @@ func (g *Gateway) keepOwnLog(name logName) error {
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
 	config.Undated = true
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
-	first, err := client.Open(config)
-	if err != nil {
+	writers := newLogWriters(&config, g.config.Client.Secret)
+	if err := writers[0].open(); err != nil {
 		return err
 	}
-	config.Secret = g.config.Client.Secret
-	second, err := client.Open(config)
-	if err != nil {
-		return errors.Join(err, first.Close())
+	g.keyLog.reader = writers[0].client
+	for i := range writers {
+		g.keyLog.writers[i] = &writers[i]
 	}
-	to := first.Identity()
-	g.keyLog.reader, g.keyLog.writers = first, [2]pageWriter{logWriter{first, to}, logWriter{second, to}}
-	return errors.Join(g.keepKeys(), first.Close(), second.Close())
+	return errors.Join(g.keepKeys(), writers.close())
 }

@@ -22,6 +22,8 @@ var histories = flag.Int("histories", 300, "how many random histories of a key l
 type world struct {
 	*fakeMailbox
 	t *testing.T
+	// cramped has copies often do without a term, as in a full log.
+	cramped bool
 	// The mailbox's lock guards these, and the copies' disks.
 	sent    map[string]uint64 // the salt of the message that has left under each key
 	lost    map[uint64]bool   // salts of the messages that were on a disk when it was lost
@@ -81,7 +83,14 @@ func (c *gatewayCopy) step(ctx context.Context, l *keyLog) error {
 	var offers []offer
 	c.locked(func() { offers = slices.Clone(c.disk) })
 	receipts, deletions := keysOf(l.receipts), keysOf(l.deletions)
-	verdicts, err := l.settle(ctx, offers, c.draw(8) == 0)
+	var verdicts []verdict
+	var err error
+	if c.cramped && c.draw(2) == 0 {
+		receipts, deletions = nil, nil // which are not written
+		verdicts, err = l.grantByReading(ctx, offers)
+	} else {
+		verdicts, err = l.settle(ctx, offers, c.draw(8) == 0)
+	}
 	if err != nil {
 		return err
 	}
@@ -174,10 +183,13 @@ func TestCopiesAgreeOnOneMessageForEachKey(t *testing.T) {
 	for seed := range count {
 		group.Go(func() error {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), seed%2 == 1, 40) })
+				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), seed%2 == 1, 40, false) })
 			})
 			t.Run(fmt.Sprint("Storm", seed), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), true, 8) })
+				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), true, 8, false) })
+			})
+			t.Run(fmt.Sprint("Cramped", seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { tryHistory(t, uint64(seed), true, 8, true) })
 			})
 			return nil
 		})
@@ -186,9 +198,9 @@ func TestCopiesAgreeOnOneMessageForEachKey(t *testing.T) {
 }
 
 // tryHistory has a kill, a backup and two restores in so many steps. A seed does not fix the order of goroutines.
-func tryHistory(t *testing.T, seed uint64, restores bool, steps int) {
+func tryHistory(t *testing.T, seed uint64, restores bool, steps int, cramped bool) {
 	w := &world{
-		fakeMailbox: newFakeMailbox(t.Context(), 1<<30, seed), t: t, backups: []backup{{}},
+		fakeMailbox: newFakeMailbox(t.Context(), 1<<30, seed), t: t, backups: []backup{{}}, cramped: cramped,
 		sent: map[string]uint64{}, lost: map[uint64]bool{}, told: map[string]stage{},
 	}
 	w.stalls = []int{0, 2, 10}[seed%3]

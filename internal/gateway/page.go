@@ -15,8 +15,8 @@ import (
 
 const (
 	// logFormat follows a zero byte at the start of each page. No page of format 1 starts with that byte.
-	// Format 2 lacks only the places of claims.
-	firstMarked, logFormat = 2, 3
+	// Format 2 lacks the places of claims. Up to format 3 a log has no spare writers, and an opening no Known.
+	firstMarked, firstWithKnown, logFormat = 2, 4, 4
 	// pageRoom is what a page has for entries and blocks. The rest of a letter is ample for its other fields.
 	pageRoom = client.MaxPlaintext - 64
 )
@@ -90,6 +90,19 @@ func (t term) compare(other term) int {
 	return cmp.Or(cmp.Compare(t.Count, other.Count), bytes.Compare(t.Stream[:], other.Stream[:]))
 }
 
+// extent is a whole term's pages up to some edition.
+type extent struct {
+	Term    term
+	Edition uint64
+}
+
+// Code implements the canonical encoding.
+func (e *extent) Code(c *wire.Coder) {
+	c.Uint(&e.Term.Count)
+	c.Fixed(e.Term.Stream[:])
+	c.Uint(&e.Edition)
+}
+
 // pageKind is what a page does for its term.
 type pageKind uint8
 
@@ -146,10 +159,11 @@ type page struct {
 	Edition uint64 // is above that of every page that its writer knew
 	Kind    pageKind
 	Term    term
+	Known   extent // in an opening: what the log had before it
 	contents
 }
 
-// Code implements the canonical encoding, after the mark.
+// Code implements the canonical encoding, between the mark and Known.
 func (p *page) Code(c *wire.Coder) {
 	c.Uint(&p.Edition)
 	wire.Small(c, &p.Kind, whole)
@@ -159,7 +173,17 @@ func (p *page) Code(c *wire.Coder) {
 	wire.List(c, &p.Spent, mail.MaxPayload)
 }
 
-func (p *page) encode() []byte { return wire.Join([]byte{0, logFormat}, p) }
+func (p *page) encode() []byte { return wire.Join([]byte{0, logFormat}, p.in(logFormat)) }
+
+// in returns the page as some format has it.
+func (p *page) in(format byte) wire.Value {
+	return wire.Func(func(c *wire.Coder) {
+		p.Code(c)
+		if p.Kind == opening && format >= firstWithKnown {
+			p.Known.Code(c)
+		}
+	})
+}
 
 func isMarked(payload []byte) bool { return len(payload) >= 2 && payload[0] == 0 }
 
@@ -168,7 +192,7 @@ func decodePage(payload []byte) (p page, err error) {
 	if format := payload[1]; format < firstMarked || format > logFormat {
 		return p, logFormatError(format, "run a later build")
 	}
-	if err := wire.Decode(payload[2:], &p); err != nil {
+	if err := wire.Decode(payload[2:], p.in(payload[1])); err != nil {
 		return p, fmt.Errorf("a page of the gateway's keys in the network is damaged: %w", err)
 	}
 	return p, nil

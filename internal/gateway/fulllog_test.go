@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/wire"
+)
+
+// fillWithABacklog claims long keys until the log is full, each batch's receipts coming so many batches later.
+// It then deletes all, and fails if that makes no room.
+func (u *user) fillWithABacklog(lag int, wait func()) {
+	var batches [][]string
+	for !u.log.isFull() {
+		if late := len(batches) - lag; late >= 0 {
+			for _, key := range batches[late] {
+				u.log.receipts[key] = entry{Key: key, Receipt: &receipt{Verified: time.Now()}}
+			}
+		}
+		var offers []offer
+		for _, key := range randomKeys(maxClaims) {
+			offers = append(offers, offer{entry{Key: strings.Repeat(key, 6), Place: new(place)}})
+		}
+		var keys []string
+		for i, verdict := range u.settle(offers) {
+			if verdict == granted {
+				keys = append(keys, offers[i].Key)
+			}
+		}
+		batches = append(batches, keys)
+	}
+	u.live = append(u.live, slices.Concat(batches...)...)
+	u.forget(len(u.live))
+	wait()
+	if u.use(randomKeys(1)...) == 0 {
+		u.t.Fatalf("the log can make no room: %d bytes hold %d deleted keys", u.log.letters.size, len(u.spent))
+	}
+}
+
+// rest runs a keeper that has no chores for a minute.
+func (u *user) rest() {
+	k := &keeper{keyLog: u.log, chores: newChoreList(), keeping: u.ctx}
+	end := time.Now().Add(time.Minute)
+	time.AfterFunc(time.Minute, func() { signal(k.chores.wake) })
+	for time.Now().Before(end) {
+		u.check(k.rest(false))
+	}
+}
+
+func TestDeletionsFreeALogThatABacklogHasFilled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills mailboxes")
+	}
+	for _, limit := range []int{LeastMailbox, 1 << 20, 4 << 20} {
+		for _, lag := range []int{1, 2, 4, 10, 100} {
+			t.Run(fmt.Sprint(limit, "/", lag), func(t *testing.T) {
+				withUser(t, limit, func(u *user) {
+					wait := func() { time.Sleep(time.Minute) }
+					if limit == LeastMailbox { // the pages that were refused fill it a second time
+						wait = u.rest
+					}
+					for range 3 {
+						u.fillWithABacklog(lag, wait)
+					}
+					u.isWhole()
+				})
+			})
+		}
+	}
+}
+
+// grant makes offers until the log grants no more, and returns those that it has granted.
+func (u *user) grant(offers []offer) []offer {
+	for count := 0; ; {
+		more := slices.Index(append(u.settle(offers[count:]), undecided), undecided)
+		if more == 0 {
+			return offers[:count]
+		}
+		count += more
+	}
+}
+
+// The claims take a tenth of the log, and up to all of it. Each restart has to restate them, or do without a term.
+func TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills mailboxes")
+	}
+	for count := 600; count <= 7200; count += 600 {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			withUser(t, 1<<20, func(u *user) {
+				var offers []offer
+				for _, key := range randomKeys(count) {
+					offers = append(offers, offer{entry{Key: key, Place: new(place)}})
+				}
+				claimed := u.grant(offers)
+				for restarts := range 12 {
+					u.restart()
+					if again := u.grant(claimed); len(again) < len(claimed) {
+						u.t.Fatalf("after restart %d only %d of %d may leave", restarts, len(again), len(claimed))
+					}
+				}
+				for _, o := range claimed {
+					u.log.receipts[o.Key] = entry{Key: o.Key, Receipt: &receipt{Verified: time.Now()}}
+					u.live = append(u.live, o.Key)
+				}
+				u.isWhole()
+				for len(u.live) > 0 {
+					u.forget(min(len(u.live), 100))
+				}
+				time.Sleep(time.Minute)
+				if u.use(randomKeys(1)...) == 0 {
+					u.t.Fatal("the log can make no room")
+				}
+				u.isWhole()
+			})
+		})
+	}
+}
+
+// A rival has opened a term, and may yet make it whole without the claim that came after its reading.
+func TestAReadingGrantsOnlyClaimsThatEveryLaterTermHasSeen(t *testing.T) {
+	withUser(t, 1<<20, func(u *user) {
+		offers := []offer{{entry{Key: "early"}}, {entry{Key: "late"}}}
+		u.settle(offers[:1])
+		first := u.log
+		u.restart()
+		u.log.term = term{Count: first.term.Count + 1}
+		u.check(u.log.confirm(u.ctx, opening, contents{}))
+		u.check(first.writeAs(u.ctx, whole, first.newClaims(offers)))
+		verdicts, err := first.grantByReading(u.ctx, offers)
+		if err != nil || !slices.Equal(verdicts, []verdict{granted, undecided}) {
+			t.Errorf("the verdicts are %v: %v", verdicts, err)
+		}
+	})
+}
+
+func TestAnOpeningOfFormat3IsRead(t *testing.T) {
+	p, err := decodePage(wire.Join([]byte{0, 3}, &page{Edition: 7, Kind: opening, Term: term{Count: 2}}))
+	if err != nil || p.Kind != opening || p.Term.Count != 2 {
+		t.Errorf("got %+v, %v", p, err)
+	}
+}
