@@ -45,6 +45,7 @@ The histories do not have liars. A listing, like a drain, says nothing of a lett
 The log is cleaned oldest first, while it is over three times what it says. A full mailbox still has a share for a second sender, so the log needs no reserve, and no guess at the limit.
 At first the second sender was always the same one. It then kept what it had written in one emergency, and had no room in the next. Now it is whichever holds less.
 With 1,024 claims at a time, 16 of 150 random patterns of filling and deleting left both senders refused, all in mailboxes of 512 KiB. With 512, and steps of 64 KiB, none of 600 did.
+A backlog of claims still could, so there are now spare senders behind the two: see [HG36](bugs/HG36.md).
 
 `--key-log` begins a new log. It is also the way on from a log of format 0, which builds before the first release wrote.
 

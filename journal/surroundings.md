@@ -18,7 +18,6 @@ Of 28 situations from other projects' public reports, 18 went wrong at aae01a19.
 
 ## Not done
 
-- A gateway whose webhook is down takes over twice the memory of what it holds.
 - Nothing scrubs a store.
 - Whether the network is public is still decided once, at the start.
 - nginx and HAProxy were imitated, and not run. The alert's new rule has not been through `promtool`. An interrupted sync and the unit's limits were checked once, and have no test.

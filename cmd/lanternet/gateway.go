@@ -162,6 +162,9 @@ func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {
 	if err := config.Permits(listener); err != nil {
 		return fail(exitUsage, err, "give it one with --token-file, and put a proxy with TLS in front of it")
 	}
+	if os.Getenv("GOGC") == "" {
+		gateway.BoundGarbage(ctx)
+	}
 	gate, err := gateway.Open(config)
 	if err != nil {
 		return err

@@ -50,6 +50,12 @@ func (b *fakeMailbox) draw(below int) (n int) {
 	return n
 }
 
+// senders counts all that have ever written here.
+func (b *fakeMailbox) senders() (count int) {
+	b.locked(func() { count = len(b.sizes) })
+	return count
+}
+
 func (b *fakeMailbox) nonce() (nonce [8]byte) {
 	binary.BigEndian.PutUint64(nonce[:], uint64(b.draw(1<<62)))
 	return nonce

@@ -134,6 +134,9 @@ func TestRoom(t *testing.T) {
 					if time.Sleep(time.Minute); u.use(randomKeys(1)...) == 0 {
 						t.Fatalf("in round %d the log can make no room", round)
 					}
+					if u.senders() > mainWriters {
+						t.Fatalf("in round %d the log can make no room without spare writers", round)
+					}
 				}
 				u.isWhole()
 			})

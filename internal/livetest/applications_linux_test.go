@@ -52,6 +52,7 @@ func TestApplications(t *testing.T) {
 		{"a gateway finds answers without waiting", gatewayFindsAnswersWithoutWaiting},
 		{"a gateway knows of replies that its program has taken", gatewayKnowsOfRepliesThatItsProgramHasTaken},
 		{"a gateway keeps answers to keys that only its log has", gatewayKeepsAnswersToKeysThatOnlyItsLogHas},
+		{"a gateway knows of replies that its lost state had", gatewayKnowsOfRepliesThatItsLostStateHad},
 		{"a gateway drops fetched mail that is discarded", gatewayDropsFetchedMailThatIsDiscarded},
 		{"one letter does not block a webhook", oneLetterDoesNotBlockAWebhook},
 		{"an acknowledgement after a restart skips no letter", acknowledgementAfterARestartSkipsNoLetter},

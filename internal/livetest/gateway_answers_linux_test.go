@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/gateway"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -145,4 +146,27 @@ func gatewayKeepsAnswersToKeysThatOnlyItsLogHas(l *live) {
 		g.kill()
 		harm = l.backUp(state())
 	}
+}
+
+// The reply comes, and is acknowledged, after the backup.
+func gatewayKnowsOfRepliesThatItsLostStateHad(l *live) {
+	me := l.name("me", "00")
+	bob := l.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})
+	g := l.gateway("--leases")
+	g.postQuestion("a", bob)
+	g.kill()
+	restore := l.backUp(l.stateOf("me", "gateway"))
+	g.start()
+	g.answerAll(bob, "yes")
+	g.takeAll(me, 2)
+	status := http.StatusOK
+	for end := time.Now().Add(30 * time.Second); status == http.StatusOK && time.Now().Before(end); {
+		g.kill() // a member may serve the reply a moment longer
+		restore()
+		restore = l.backUp(l.stateOf("me", "gateway"))
+		g.start()
+		status, _ = g.ask("GET", "/v1/messages/a/reply?wait=0", "", "")
+	}
+	denied := knownbug.If(status != http.StatusOK && status != http.StatusGone, "the reply gives %d", status)
+	knownbug.Expect(l, "WA54", "gives 204", denied)
 }

@@ -1,6 +1,6 @@
-# HG36. A key log that a backlog has filled can stay full
+# HG36. A key log that a backlog had filled could stay full
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of the gateway, on real processes.
 
@@ -8,9 +8,18 @@ State: open.
 
 **Cause.** The restarts only build the backlog. As room came, 947 claims were outstanding when the log filled again. The second writer had to restate those and write 500 receipts, which took all of its share. Then no deletion could be written.
 
-**Fix.** None is in. Leaving out the claims whose receipts are in the same write changed none of 28 trials in the model. Opening no term in a full log while the claims take a third of it cured 2 of 31 failing trials.
-Holding receipts back too would keep callers from their 200s, and was not built. A bound on outstanding claims would let one full mailbox stop all other mail.
+Two more causes came out. After a restart no claim was granted without a new term, for which there might be no room. And a claim that was deleted without a receipt still counted as live, which put cleaning off.
 
-**Test.** `TestDeletionsFreeALogThatABacklogHasFilled`, in `internal/gateway`.
+**Fix.** When both writers are refused, spare ones write the receipts and the deletions, and clean. Each gets its own share of the mailbox. A spare opens a term only if the claims fit in that share.
+A claim that is in the log can now be granted by a reading alone. For that, a term's opening says how far its writer knew the last whole term, since an unfinished term may yet void whatever came later.
+Deleted claims no longer count, and a refused page that arrives late wakes the cleaning.
 
-**Known issue.** If a gateway's key log fills while claims without receipts take a third of it or more, deleting keys may not free it. That takes about a thousand messages on their way with `--mailbox 1MiB`, and by that ratio 250,000 by default.
+| Tried before | |
+|---|---|
+| Leaving out the claims whose receipts are in the same write | It changed none of 28 trials. |
+| Opening no term in a full log while the claims take a third of it | It cured 2 of 31. |
+| Holding receipts back, or bounding the outstanding claims | The one keeps callers from their 200s. The other lets one full mailbox stop all other mail. Not built. |
+
+**Test.** `TestDeletionsFreeALogThatABacklogHasFilled` and `TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts`. The cramped histories of `TestCopiesAgreeOnOneMessageForEachKey` check that a reading grants nothing twice.
+
+**Cost.** The key log has format 4. With n writers in use, a full log can take up to 1 + ln n times the mailbox's limit. A spare's identity may be in any section, and the log waits while that section is down.

@@ -12,12 +12,12 @@ These others are known from the files that are named, and have no expected failu
 
 | File | What remains |
 |---|---|
-| [The surroundings](../surroundings.md#not-done) | A gateway whose webhook is down takes over twice the memory of what it holds. After a slow lookup at its start, a node can take a public network for a private one. |
+| [The surroundings](../surroundings.md#not-done) | After a slow lookup at its start, a node can take a public network for a private one. |
 | [OD1](OD1.md), [OD2](OD2.md), [CH3](CH3.md), [OP10](OP10.md) | An evicted member's return, and `leave`, wait for as long as a section that they need is out of reach. |
 | [QU1](QU1.md) | A key can be sealed and never decided. |
 | [LD7](LD7.md) | If a section's history is lost, its nodes are never ready. |
 | [EX5](EX5.md) | A section with far more disk in use than its sibling cannot merge. |
 
-**Fix.** None has been tried.
+**Fix.** None has been tried for those. One part is fixed: a gateway that held 252 MiB of letters took 595 MiB, since Go lets a heap double between collections. It now collects after 48 MiB of garbage, and took 340 MiB (`TestAFullBacklogTakesLittleMoreThanItsSize`). A heap over 48 MiB is collected more often for it.
 
 **Test.** `TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute` is expected to fail.

@@ -20,6 +20,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
 - [GS3](GS3.md): If a gateway's disk is lost with messages that are claimed in its key log and in no backup, their keys get 410 for good. Those that had not left never arrive, even if they are posted again. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
 - [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
+- [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
 - [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
@@ -40,7 +41,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
 - [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
-- [HG36](HG36.md): If a gateway's key log fills while claims without receipts take a third of it or more, deleting keys may not free it. That takes about a thousand messages on their way with `--mailbox 1MiB`, and by that ratio 250,000 by default. (`TestDeletionsFreeALogThatABacklogHasFilled`)
 
 ## A client stops
 
@@ -58,7 +58,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A node stays down or out
 
-- [KN14](KN14.md): A handover never ends while the syncs of over a third take a minute. `leave` and rejoining can wait for ever, and a gateway can take twice its memory limit. (`TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute`)
+- [KN14](KN14.md): A handover never ends while the syncs of over a third take a minute. `leave` and rejoining can wait for ever. (`TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute`)
 
 ## Collapse under overload
 

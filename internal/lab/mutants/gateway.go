@@ -5,6 +5,7 @@ func gatewayMutants() []mutant {
 	const (
 		log, set  = "internal/gateway/keylog.go", "internal/gateway/keyset.go"
 		box       = "internal/gateway/logmailbox.go"
+		writers   = "internal/gateway/logwriters.go"
 		clearance = "internal/gateway/clearance.go"
 		journal   = "internal/gateway/journal.go"
 	)
@@ -16,8 +17,8 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it does not look for a later term after its claims",
-			log, "if err := l.refresh(ctx); err != nil {",
-			"if err := ctx.Err(); kind == opening && l.refresh(ctx) != nil {",
+			log, "if err := l.refresh(ctx); err != nil {\n\t\treturn err",
+			"if err := ctx.Err(); kind == opening && l.refresh(ctx) != nil {\n\t\treturn err",
 			model, "is sent twice",
 		},
 		{
@@ -57,7 +58,17 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: a full log has no second writer",
-			box, "writer = 1 - writer", "_ = writer", inPackage("gateway", "TestRoom"), "can make no room",
+			writers, "range m.writers {", "range 1 {", inPackage("gateway", "TestRoom"), "can make no room",
+		},
+		{
+			"gateway: a full log has no spare writers",
+			writers, "range m.writers {", "range mainWriters {",
+			inPackage("gateway", "TestDeletionsFreeALog"), "can make no room",
+		},
+		{
+			"gateway: a reading grants a claim that a later term may lack",
+			set, "s.opened[p.Term] = p.Known", "_ = p.Known",
+			inPackage("gateway", "TestAReadingGrants"), "the verdicts are",
 		},
 		{
 			"gateway: a full log writes each deletion by itself",
