@@ -27,6 +27,7 @@ type assembler struct {
 	proof      Proof
 	c          *Client
 	spool      *spool
+	endings    *endings
 	unfinished map[mail.Stream]*incoming
 	missed     map[Identity]uint64 // that parts have reported, until the sender's next letter
 	lost       map[Identity]uint64 // likewise
@@ -38,21 +39,21 @@ type incoming struct {
 	envelope mail.Envelope
 	stream   mail.Stream // in which it began
 	after    mail.Position
+	first    int // the index of its first part, which is 0 unless that follows a gap
+	last     mail.Position
 	content  *spooled
 	bound    []clientcore.Bind
 }
 
-func (c *Client) assembler(proof Proof) *assembler {
-	if c.assemblers == nil {
-		c.assemblers = map[Proof]*assembler{}
-	}
-	if c.assemblers[proof] == nil {
-		c.assemblers[proof] = &assembler{
-			proof: proof, c: c, spool: &spool{dir: c.config.spoolDir()},
+func newAssemblers(c *Client) map[Proof]*assembler {
+	assemblers, endings := map[Proof]*assembler{}, openEndings(c)
+	for _, proof := range []Proof{BySection, BySender} {
+		assemblers[proof] = &assembler{
+			proof: proof, c: c, spool: &spool{dir: c.config.spoolDir()}, endings: endings,
 			unfinished: map[mail.Stream]*incoming{}, missed: map[Identity]uint64{}, lost: map[Identity]uint64{},
 		}
 	}
-	return c.assemblers[proof]
+	return assemblers
 }
 
 // spoolDir prefers any client's directory to the system's temporary one, which a container may lack.
@@ -113,17 +114,19 @@ func (a *assembler) open(ctx context.Context, l *Letter) (whole bool, err error)
 		a.c.halt(err)
 		return false, err
 	}
-	whole = part.Index == l.Parts()-1
+	whole = part.Index == l.Parts()-1 || len(l.beforeGaps) > 0
 	if !whole && l.Missed+l.Lost > 0 {
 		a.missed[l.From], a.lost[l.From] = l.Missed, l.Lost
 	}
 	return whole, nil
 }
 
+// next returns the index of the part that is to come.
+func (f *incoming) next() int { return f.first + f.content.parts() }
+
 func (f *incoming) goesOnWith(m *mail.Message, part *mail.Part) bool {
-	next := f.content.parts()
-	follows := m.Stream.Base.Number+m.After.Number == f.stream.Base.Number+f.after.Number+uint64(next)
-	return part.Envelope == f.envelope && part.Index == next && follows
+	follows := m.Stream.Base.Number+m.After.Number == f.stream.Base.Number+f.after.Number+uint64(f.content.parts())
+	return part.Envelope == f.envelope && part.Index == f.next() && follows
 }
 
 // crossGap lets a file go on under another of its stream's names, if a gap has divided the file and has been filled.
@@ -141,10 +144,10 @@ func (a *assembler) crossGap(m *mail.Message, part *mail.Part) {
 // takeOver lets a salvage finish a file that the section has begun to serve, since it skips what has been yielded.
 // The section's file stays as it is, for when the section serves again.
 func (a *assembler) takeOver(m *mail.Message, part *mail.Part) {
-	for stream, f := range a.c.assembler(BySection).unfinished {
+	for stream, f := range a.c.assemblers[BySection].unfinished {
 		if stream.Original() == m.Stream.Original() && f.goesOnWith(m, part) {
 			a.unfinished[m.Stream] = &incoming{
-				envelope: f.envelope, stream: f.stream, after: f.after, content: f.content.branch(),
+				envelope: f.envelope, stream: f.stream, after: f.after, first: f.first, content: f.content.branch(),
 			}
 			return
 		}
@@ -154,11 +157,12 @@ func (a *assembler) takeOver(m *mail.Message, part *mail.Part) {
 // add takes a part of a file. The letter of the last part gets the content.
 func (a *assembler) add(ctx context.Context, l *Letter, part *mail.Part) error {
 	stream, after := l.Message.Stream, l.Message.After
-	if part.Index == 0 {
+	followsGap := stream.IsSequel() && after.Number == 0 && a.unfinished[stream] == nil
+	if part.Index == 0 || followsGap {
 		a.sift(ctx)
 		f := &incoming{envelope: part.Envelope, stream: stream, after: after, content: a.spool.newContent()}
-		a.unfinished[stream] = f
-		a.bind(f, stream, after, l.Parts())
+		f.first, a.unfinished[stream] = part.Index, f
+		a.bind(f, stream, after, l.Parts()-part.Index)
 	}
 	l.Payload = nil
 	f := a.unfinished[stream]
@@ -171,13 +175,27 @@ func (a *assembler) add(ctx context.Context, l *Letter, part *mail.Part) error {
 		return err
 	}
 	if report := a.c.config.Receiving; report != nil {
-		report(l.From, f.envelope, min(int64(f.content.parts())*mail.PartSize, l.Size))
+		report(l.From, f.envelope, min(int64(f.next())*mail.PartSize, l.Size))
 	}
-	if f.content.parts() < l.Parts() {
-		return nil
+	f.last = l.Position
+	if f.next() < l.Parts() {
+		return a.rejoin(l, stream)
 	}
+	return a.finish(l, stream)
+}
+
+// finish is for a stream's file whose last part has come.
+func (a *assembler) finish(l *Letter, stream mail.Stream) error {
+	f := a.unfinished[stream]
 	delete(a.unfinished, stream)
 	a.unbind(f.bound[:max(len(f.bound)-1, 0)]) // the last part is in none of those streams
+	l.Incomplete = f.first > 0
+	switch {
+	case l.Incomplete && a.proof == BySection:
+		return a.keepEnding(l, f)
+	case l.Incomplete:
+		return nil
+	}
 	l.spooled = f.content
 	return a.c.load(l)
 }

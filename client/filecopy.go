@@ -62,8 +62,7 @@ func (f *fileCopy) write(content io.Reader) (size int64, err error) {
 	f.content = file
 	size, err = f.sum(io.TeeReader(io.MultiReader(bytes.NewReader(start), content), file))
 	if err == nil && f.path != "" {
-		dir := filepath.Dir(f.path)
-		err = errors.Join(file.Sync(), os.Rename(file.Name(), f.path), syncDir(dir), syncDir(filepath.Dir(dir)))
+		err = f.publish(file)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrNotSaved, err)
@@ -79,6 +78,12 @@ func (f *fileCopy) create() (*os.File, error) {
 		return nil, err
 	}
 	return os.OpenFile(f.path+unfinishedCopy, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// publish syncs a file that create has made, and gives it its name.
+func (f *fileCopy) publish(file *os.File) error {
+	dir := filepath.Dir(f.path)
+	return errors.Join(file.Sync(), os.Rename(file.Name(), f.path), syncDir(dir), syncDir(filepath.Dir(dir)))
 }
 
 // sum notes the hash of each part of a content. It stops beyond mail.MaxFile.

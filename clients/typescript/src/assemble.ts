@@ -3,17 +3,20 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import type { Bulk } from "./bulk.js";
+import { Endings } from "./endings.js";
 import {
   Confirmation, confirmationType, confirms, Envelope, parsePart, type Part, partSize, partsOf,
 } from "./envelope.js";
 import type { Mail } from "./inbox.js";
 import { type Place, type Position, streamID } from "./mail.js";
-import { originalOf } from "./sequel.js";
+import { isSequel, originalOf } from "./sequel.js";
 import { decode, encode, type Hex } from "./wire.js";
 
 /** The parts of each file, which are acknowledged together or not at all. So they stay in the mailbox. */
 export class Bindings {
   private readonly byStream = new Map<Hex, { after: Position; count: bigint }[]>();
+
+  constructor(readonly acknowledged: (place: Place) => boolean = () => false) {}
 
   /** Binds so many messages after a place. A count of 0 undoes that. */
   bind({ stream, position: after }: Place, count: number): void {
@@ -39,10 +42,14 @@ interface Incoming {
   /** Where it begins under each of its stream's names that it has come by, and the original place of its last part. */
   starts: Place[];
   last: Place;
+  /** The index of its first part, which is 0 unless that follows a gap, and how many have come. */
+  first: number;
   parts: number;
   /** The write of the last part, which goes on while the next is opened. */
   writing?: Promise<void>;
 }
+
+const isAttested = (key: string) => key.startsWith("section");
 
 const newName = () => `part-${hex.encode(randomBytes(8))}`;
 
@@ -54,7 +61,13 @@ export class Assembler {
   /** By sender: what parts have reported, until the next letter. */
   private readonly missed = new Map<string, { missed: number; lost: number }>();
 
-  constructor(private readonly network: Hex, private readonly bulk: Bulk, private readonly bindings: Bindings) {}
+  private readonly endings: Endings;
+  /** The files whose endings this reading has kept. */
+  private readonly divided = new Set<Hex>();
+
+  constructor(private readonly network: Hex, private readonly bulk: Bulk, private readonly bindings: Bindings) {
+    this.endings = new Endings(bulk, bindings.acknowledged);
+  }
 
   /** Takes a message out of its envelope, if it has one. It returns nothing for a part of a file but the last. */
   async open(mail: Mail): Promise<Mail | undefined> {
@@ -71,10 +84,12 @@ export class Assembler {
     this.missed.delete(mail.from);
     if (!part) return { ...mail, missed, lost };
     const { envelope, index } = part;
-    const data = partsOf(envelope) === 1 ? part.data : await this.add(key, mail, part);
-    if (index < partsOf(envelope) - 1) return void (missed + lost > 0 && this.missed.set(mail.from, { missed, lost }));
+    const whole = partsOf(envelope) === 1 ? { data: part.data } : await this.add(key, mail, part);
+    const goesOnLater = !whole && index < partsOf(envelope) - 1;
+    if (goesOnLater) return void (missed + lost > 0 && this.missed.set(mail.from, { missed, lost }));
     const lapsed = envelope.deadline !== undefined && envelope.deadline < new Date();
-    const letter = { ...mail, missed, lost, envelope, lapsed, incomplete: !data, data: data ?? new Uint8Array() };
+    const content = { incomplete: !whole?.data, data: whole?.data ?? new Uint8Array() };
+    const letter = { ...mail, ...whole, ...content, missed, lost, envelope, lapsed };
     return { ...letter, confirmation: this.confirmationIn(letter) };
   }
 
@@ -108,12 +123,14 @@ export class Assembler {
     for (const key of this.unfinished.keys()) await this.drop(key);
   }
 
-  /** Takes a part of a file, and returns the content if that is now whole. */
-  private async add(key: string, mail: Mail, { envelope, index, data }: Part): Promise<Uint8Array | undefined> {
-    if (index === 0) {
-      const first = { stream: mail.place.stream, position: mail.after };
-      this.unfinished.set(key, { name: newName(), envelope: spelling(envelope), starts: [first], last: first, parts: 0 });
-      if (mail.proof === "section") this.bindings.bind(first, partsOf(envelope));
+  /** Takes a part of a file. If that has now ended, it returns how its letter differs from the part's message. */
+  private async add(key: string, mail: Mail, { envelope, index, data }: Part): Promise<Partial<Mail> | undefined> {
+    const followsGap = isSequel(mail.place.stream) && mail.after.number === 0n && !this.unfinished.has(key);
+    if (index === 0 || followsGap) {
+      const last = { stream: mail.place.stream, position: mail.after };
+      const name = newName();
+      this.unfinished.set(key, { name, envelope: spelling(envelope), starts: [last], last, first: index, parts: 0 });
+      if (mail.proof === "section") this.bindings.bind(last, partsOf(envelope) - index);
     }
     const file = this.unfinished.get(key);
     if (!file) return undefined;
@@ -121,14 +138,43 @@ export class Assembler {
     file.writing = this.bulk.put(`${file.name}-${file.parts++}`, data, false);
     file.writing.catch(() => {}); // it is thrown with the next part
     file.last = originalOf(mail.place);
-    if (file.parts < partsOf(envelope)) return undefined;
+    return index < partsOf(envelope) - 1 ? this.rejoin(key, envelope) : this.finish(key, envelope, mail);
+  }
+
+  /** Finishes a file whose gap has been filled, if its ending was kept and will not be served again. */
+  private async rejoin(key: string, envelope: Envelope): Promise<Partial<Mail> | undefined> {
+    const file = this.unfinished.get(key)!;
+    const ending = await this.endings.after(file.last.position.hash);
+    if (!ending || (file.first + file.parts) * partSize + ending.data.length !== envelope.size) return undefined;
+    const { place, after } = ending;
+    if (!this.divided.has(place.position.hash) && !this.bindings.acknowledged(place)) return undefined;
+    const start = file.starts.at(-1);
+    if (start && isAttested(key)) {
+      this.bindings.bind(start, Number(file.last.position.number - originalOf(start).position.number));
+    }
+    const content = await this.finish(key, envelope, ending, ending.data);
+    return { ...content, id: place.position.hash, place, after, late: true };
+  }
+
+  /** Returns a file's data, with any that follows its parts. If it has come only from a gap on, that is kept instead. */
+  private async finish(
+    key: string, envelope: Envelope, { place, after }: Pick<Mail, "place" | "after">, rest?: Uint8Array,
+  ): Promise<Partial<Mail>> {
+    const file = this.unfinished.get(key)!;
     // The last part is in none of those streams.
-    if (mail.proof === "section") file.starts.slice(0, -1).forEach((start) => this.bindings.bind(start, 0));
-    const content = new Uint8Array(envelope.size);
+    if (isAttested(key)) file.starts.slice(0, -1).forEach((start) => this.bindings.bind(start, 0));
+    const data = new Uint8Array(envelope.size - file.first * partSize);
     await file.writing;
-    await eachPart(file, async (name, at) => content.set(await this.bulk.get(name), at * partSize));
+    await eachPart(file, async (name, at) => data.set(await this.bulk.get(name), at * partSize));
+    if (rest) data.set(rest, file.parts * partSize);
     await this.drop(key);
-    return content;
+    if (file.first === 0) return { data };
+    if (!isAttested(key)) return {};
+    await this.endings.keep({ place, after, data }, file.starts[0]!);
+    this.divided.add(place.position.hash);
+    const { hash } = originalOf(file.starts[0]!).position;
+    const filled = [...this.unfinished].find(([other, { last }]) => isAttested(other) && last.position.hash === hash);
+    return (filled && (await this.rejoin(filled[0], envelope))) ?? {};
   }
 
   private async drop(key: string): Promise<void> {
@@ -162,5 +208,5 @@ async function eachPart({ name, parts }: Incoming, visit: (name: string, at: num
 function goesOn(file: Incoming, mail: Mail, part: Part | undefined): boolean {
   const { stream, position } = originalOf({ stream: mail.place.stream, position: mail.after });
   const next = streamID(stream) === streamID(file.last.stream) && position.number === file.last.position.number;
-  return next && part?.index === file.parts && spelling(part.envelope) === file.envelope;
+  return next && part?.index === file.first + file.parts && spelling(part.envelope) === file.envelope;
 }

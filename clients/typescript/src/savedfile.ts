@@ -1,6 +1,7 @@
 // What the store has of a file that is being sent.
 
 import type { Bulk } from "./bulk.js";
+import { endingWord } from "./endings.js";
 import { Envelope, maxFile, partSize, partsOf } from "./envelope.js";
 import { Place, streamID } from "./mail.js";
 import { maxParts } from "./pace.js";
@@ -60,13 +61,13 @@ export class FileCopy {
 }
 
 /**
- * Returns the store's files, oldest first in each stream, and deletes all other pieces. It rejects if a piece is
+ * Returns the store's files, oldest first in each stream, and deletes stray pieces. It rejects if a piece is
  * damaged. One that is missing is no damage: a backup of a running client may lack it.
  */
 export async function loadFiles(store: Store, bulk: Bulk, records: Records): Promise<SavedFile[]> {
   const files = recordsOf(records, "file").map((record) => decode(SavedFile, record));
   for (const piece of await bulk.names()) {
-    if (!files.some((file) => piece.startsWith(fileName(file)))) await bulk.delete(piece);
+    if (![endingWord, ...files.map(fileName)].some((start) => piece.startsWith(start))) await bulk.delete(piece);
   }
   for (const file of files) {
     const [copy, migrated] = [new FileCopy(bulk, file), file.sums.length === 0 || file.sums.includes(zeros)];

@@ -294,7 +294,8 @@ function restartingReader(t: TestContext) {
   const store = memoryStore();
   return async (...runs: ReturnType<typeof runsOf>): Promise<string[]> => {
     const inbox = inboxAt(t, (call) => (call.say({ runs }), call.caughtUp()), store, await store.load());
-    const [assembler, texts] = [new Assembler(zeros, bulkOver(memoryStore(), new Map()), inbox.bindings), [] as string[]];
+    const bulk = bulkOver(store, await store.load());
+    const [assembler, texts] = [new Assembler(zeros, bulk, inbox.bindings), [] as string[]];
     for await (const part of inbox.receive({ untilEmpty: true, signal: AbortSignal.timeout(25_000) })) {
       const mail = await assembler.open(part);
       if (!mail) continue;
@@ -413,5 +414,24 @@ test("a reading yields nothing after an abort or a close", async (t) => {
     assert.equal(await reading().catch((error: unknown) => error), untilEmpty ? reason : undefined);
     assert.equal(count, 2);
     closer.abort();
+  }
+});
+
+test("a divided file comes whole once its gap is filled", async (t) => {
+  const envelope = {
+    size: 4 * partSize, type: "", name: "", sent: undefined, answers: undefined, deadline: undefined, confirm: false,
+  };
+  const texts = [..."abcd"].map((letter) => letter.repeat(partSize));
+  const parts = texts.map((text, index) => plaintextOf({ envelope, index, data: utf8(text) }));
+  const chain = chainOf(1, rankAt(Date.now()), [], [...parts, "next"]);
+  for (let base = 1; base < parts.length; base++) {
+    for (let kept = 0; kept < base; kept++) {
+      const read = restartingReader(t);
+      const first = read(...runsOf(chain, 0, kept), ...runsOf(chain, base));
+      if (kept) await assert.rejects(first, /mail stays behind/);
+      else assert.deepEqual(await first, [` after ${base} lost`, "next"]);
+      const then = await read(...runsOf(chain, 0, base + (kept % 2)));
+      assert.deepEqual(then.map((text) => text.replace(texts.join(""), "whole")), ["whole late"]);
+    }
   }
 });
