@@ -268,10 +268,22 @@ func (a *Atlas) Proof(head chain.Ref, known chain.Known) (proof chain.Proof, who
 		return proof, false
 	}
 	trail, ok := a.Trail(head)
+	checkpoint := a.instead(ok, head)
 	if LastPage(&proof) {
-		proof.Trail = trail.Get()
+		proof.Trail, proof.Checkpoint = trail.Get(), checkpoint
 	}
-	return proof, ok
+	return proof, ok || checkpoint != nil
+}
+
+// instead returns the checkpoint for a head to which the node has no trail, if it holds one.
+func (a *Atlas) instead(trailed bool, head chain.Ref) *chain.Checkpoint {
+	if trailed {
+		return nil
+	}
+	if checkpoint := a.Checkpoint(head); checkpoint != nil && checkpoint.For == head {
+		return checkpoint
+	}
+	return nil
 }
 
 // Brief is Proof for a peer in the section, with the trail that convinced this node.
@@ -282,6 +294,7 @@ func (a *Atlas) Brief(head chain.Ref, known chain.Known) (proof chain.Proof) {
 	proof, ok := a.Prove(head, known)
 	if ok && LastPage(&proof) {
 		proof.Trail = a.warrant(head)
+		proof.Checkpoint = a.instead(proof.Trail != nil, head)
 	}
 	return proof
 }

@@ -66,7 +66,8 @@ func (a *Atlas) News(key chain.Ref, arrived []chain.Link) *chain.Proof {
 	if len(links) == 0 {
 		return nil
 	}
-	return &chain.Proof{Links: links, Trail: a.warrant(key)}
+	trail := a.warrant(key)
+	return &chain.Proof{Links: links, Trail: trail, Checkpoint: a.instead(trail != nil, key)}
 }
 
 // memberSince reports whether the node has had its seat since some time. Only members are handed

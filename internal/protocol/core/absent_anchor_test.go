@@ -85,7 +85,10 @@ func TestAnAnchorThatNoTrailReachesKeepsTrackOfASection(t *testing.T) {
 	w := newNetwork(t, 2)
 	w.renewFar(w.loseRoutes)
 	w.run(3 * time.Minute)
-	if !w.reopen(w.nodes[0]).Counts(w.status(w.nodes[3*seats]).Ref) {
+	key := w.status(w.nodes[3*seats]).Ref
+	if !w.reopen(w.nodes[0]).Counts(key) {
 		t.Error("the anchor lacks the section's key")
 	}
+	w.down(3)
+	w.provesWell(w.nodes[0], key.Prefix)
 }

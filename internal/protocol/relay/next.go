@@ -85,6 +85,20 @@ func (r *Relay) way(closer []*atlas.Section, packet *peer.Packet) *atlas.Section
 	})
 }
 
+// Sideways returns the members of the other neighbours, if all those that are closer to an address seem to be cut off.
+func (r *Relay) Sideways(to address.Address) (members []chain.Node) {
+	closer := r.closer(to)
+	if closer[0] == r.atlas.Own() || slices.ContainsFunc(closer, func(s *atlas.Section) bool { return !r.leaders.Dark(s) }) {
+		return nil
+	}
+	for i := range r.atlas.Neighbours() {
+		if s := &r.atlas.Neighbours()[i]; !slices.Contains(closer, s) {
+			members = append(members, s.Members...)
+		}
+	}
+	return members
+}
+
 // endsInTheDark reports whether another node's narrow packet, which is no parcel, is for a neighbour that seems to be cut off.
 func (r *Relay) endsInTheDark(packet *peer.Packet) bool {
 	if packet.Attempt > 0 || packet.Lane > 0 || packet.Hops == 0 {

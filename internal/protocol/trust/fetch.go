@@ -99,6 +99,7 @@ type want struct {
 	place  address.Address
 	scope  address.Prefix
 	hint   quorum.PublicKey // a peer that has shown that it holds the key
+	shower quorum.PublicKey // the peer whose message has named the key, if any
 	census bool             // the members are wanted too, though the section is distant
 	wide   int              // the attempt as which the question is routed, if not zero
 }
@@ -110,7 +111,8 @@ func (fr *fetcher) await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 		return
 	}
 	place := fr.atlas.Within(ref.Prefix)
-	fr.need(want{place: place, scope: ref.Prefix, hint: hint}, func(*fetch) { fr.await(ref, hint, then) })
+	w := want{place: place, scope: ref.Prefix, hint: hint, shower: fr.env.Cause.Peer}
+	fr.need(w, func(*fetch) { fr.await(ref, hint, then) })
 }
 
 // poll asks whether anything is new at an address, and runs then, if set, once it has heard.
@@ -271,6 +273,7 @@ func (fr *fetcher) attempt(f *fetch) {
 		fr.seekSecond(f, f.unseconded) // or both ways would have to get past their liars in one attempt
 		fr.seekCheckpoint(f, f.unseconded)
 	}
+	fr.bypass(f)
 	fr.ask(f)
 }
 

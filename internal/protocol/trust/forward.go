@@ -118,6 +118,9 @@ func (fw *forwarder) press(f *forwarded, attempt int) {
 	}
 	place := f.ask.Address
 	fw.env.Set(&f.timer, fw.answerTimeoutAt(place), func() { fw.press(f, attempt+1) })
+	if attempt >= bypassAfter {
+		fw.bypass(f)
+	}
 	switch question := f.question; {
 	case f.believed:
 		fw.askPast(f, attempt)
@@ -131,6 +134,22 @@ func (fw *forwarder) press(f *forwarded, attempt int) {
 	default:
 		fw.askKey(f, attempt)
 	}
+}
+
+// bypass answers with a checkpoint in place of the trail, if the ways to a section are down and nothing else is lacking.
+func (fw *forwarder) bypass(f *forwarded) {
+	head := fw.atlas.Head(f.ask.Address)
+	lacking := atlas.Lacks(f.ask.Known, head.Ref) && fw.prover.endsChain(f.ask, head)
+	if !lacking || f.ask.Start || !fw.atlas.Live(head.Key) {
+		return
+	}
+	fw.fetcher.checkpoints.ask(&peer.AskAnchor{For: head.Ref}, func(checkpoint *chain.Checkpoint) {
+		if checkpoint != nil && f.reply != nil {
+			tell, _ := fw.prover.tell(f.ask, head)
+			tell.Proof.Checkpoint = checkpoint
+			fw.finish(f, tell)
+		}
+	})
 }
 
 // retry follows an answer that was no use. That shows a liar on the way, and clients do not wait long.

@@ -27,6 +27,27 @@ func (fr *fetcher) seekSecond(f *fetch, key chain.Ref) {
 	})
 }
 
+// bypassAfter is how many attempts in a row must fail before the ways to a section are taken to be down.
+const bypassAfter = 2
+
+// bypass asks straight for a distant key's links and a checkpoint, so that stopped sections on the ways between two
+// healthy ones do not hold up their mail. It asks the peer that has named the key. For a section's members it asks a
+// neighbour that no packet would go by.
+func (fr *fetcher) bypass(f *fetch) {
+	if f.unheard < bypassAfter || fr.follows(f.scope) {
+		return
+	}
+	to, found := chain.Contact{Key: f.asking.shower}, f.asking.shower != Nobody
+	if f.asking.census {
+		to, found = fr.env.Pick(fr.relay.Sideways(f.asking.place))
+	}
+	if found {
+		ask := fr.question(f, f.asking.place, f.scope)
+		ask.Checkpoint, ask.Census, ask.Forward = true, f.asking.census, f.asking.census
+		fr.env.Send(to, ask)
+	}
+}
+
 // seekCheckpoint asks the anchors, once a whole attempt has brought no second trail. A section on that way may be down,
 // and then a routed question takes long to get round it, at both ends of the mail's way in turn.
 func (fr *fetcher) seekCheckpoint(f *fetch, key chain.Ref) {
