@@ -72,6 +72,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Late mail
 
+- [HG57](HG57.md): If two sections have let each other's keys expire, their mail waits while the anchors and one of the two ways between them are down. (`TestOpenBugs/HG57`)
 - [RB9](RB9.md): If over half of a recipient's section loses mail while its outbox is in doubt, as after a long outage, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAnOutboxInDoubtPassesAGap`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)

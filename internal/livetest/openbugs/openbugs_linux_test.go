@@ -41,6 +41,7 @@ var scripts = []script{
 	fixed("HO13"),
 	fixed("HG41"),
 	fixed("LO27"),
+	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
 	fixed("WA46"),
 	fixed("LO41"),
 	fixed("LO51"),
