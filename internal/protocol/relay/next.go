@@ -88,7 +88,8 @@ func (r *Relay) way(closer []*atlas.Section, packet *peer.Packet) *atlas.Section
 // Sideways returns the members of the other neighbours, if all those that are closer to an address seem to be cut off.
 func (r *Relay) Sideways(to address.Address) (members []chain.Node) {
 	closer := r.closer(to)
-	if closer[0] == r.atlas.Own() || slices.ContainsFunc(closer, func(s *atlas.Section) bool { return !r.leaders.Dark(s) }) {
+	open := func(s *atlas.Section) bool { return s == r.atlas.Own() || !r.leaders.Dark(s) }
+	if slices.ContainsFunc(closer, open) {
 		return nil
 	}
 	for i := range r.atlas.Neighbours() {
