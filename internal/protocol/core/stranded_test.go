@@ -89,8 +89,9 @@ func (w *network) renewWithoutRounds(member *node) {
 // renewUnheard cuts a section off, and waits until it has a new key and has renewed its certificates.
 func (w *network) renewUnheard(section []*node) {
 	roster := w.status(section[0]).Key.Roster
-	w.pass = func(from *node, to quorum.PublicKey, _ peer.Message) bool {
-		return slices.Contains(section, from) == roster.Has(to)
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		// The anchor is among them, and its checkpoint would later prove the key to the neighbours.
+		return slices.Contains(section, from) == roster.Has(to) && !is[*peer.AskAnchor](m)
 	}
 	w.awaitNextKey(section[0])
 	w.run(20 * time.Second)
