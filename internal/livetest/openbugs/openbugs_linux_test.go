@@ -40,6 +40,11 @@ func fixed(id string) script { return script{bugID: id} }
 var scripts = []script{
 	fixed("HO13"),
 	fixed("HG41"),
+	// These four run under load, and are named after the causes of a rescue.
+	fixed("Rescue_no_quorum"),
+	fixed("Rescue_expired"),
+	fixed("Rescue_untrusted"),
+	fixed("Rescue_waiting"),
 	fixed("LO27"),
 	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
 	fixed("WA46"),
