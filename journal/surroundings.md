@@ -19,6 +19,6 @@ Of 28 situations from other projects' public reports, 18 went wrong at aae01a19.
 ## Not done
 
 - Nothing scrubs a store.
-- Whether the network is public is still decided once, at the start.
+- Whether a node may advertise a private address is still decided once, at the start.
 - nginx and HAProxy were imitated, and not run. The alert's new rule has not been through `promtool`. An interrupted sync and the unit's limits were checked once, and have no test.
 - The TypeScript client, and the commands that ask a single node, take no proxy from the environment.

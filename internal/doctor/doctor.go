@@ -55,7 +55,7 @@ func Examine(ctx context.Context, config node.Config, url string) ([]Finding, er
 	if err != nil {
 		return nil, err
 	}
-	defer c.web.CloseIdleConnections()
+	defer c.close()
 	absent := c.ask(ctx, url)
 	doors := slices.Concat(config.Network.Latest().Contacts(), config.Seeds)
 	witnesses := slices.Clone(doors)
@@ -69,7 +69,7 @@ func Examine(ctx context.Context, config node.Config, url string) ([]Finding, er
 		func(context.Context) Finding { return space(string(config.Dir), config.DiskBytes-c.status.Bytes) },
 		func(context.Context) Finding { return syncs(string(config.Dir)) },
 		func(ctx context.Context) Finding {
-			return clock(offsets(ctx, c.web, witnesses), config.Network.Params.Skew)
+			return clock(offsets(ctx, c.guarded.web, witnesses), config.Network.Params.Skew)
 		},
 		func(ctx context.Context) Finding { return outbound(ctx, c.stranger, doors) },
 	}

@@ -1,9 +1,11 @@
 package doctor
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +35,38 @@ func TestClockGoesByTheMedian(t *testing.T) {
 	}
 }
 
+// anchoredAt returns a network whose anchors are never dialled.
+func anchoredAt(endpoint string) *chain.Network {
+	network := chaintest.New(chaintest.Config{}).Network
+	for i := range network.Latest().Anchors {
+		network.Latest().Anchors[i].Endpoint = endpoint
+	}
+	return network
+}
+
+func TestANodeOfAPublicNetworkCannotAimTheDoctorAtAPrivateAddress(t *testing.T) {
+	for anchor, want := range map[string]bool{"192.0.2.1:1": false, "127.0.0.1:1": true} {
+		var dialled atomic.Bool
+		victim := httptest.NewUnstartedServer(http.NotFoundHandler())
+		victim.Config.ConnState = func(net.Conn, http.ConnState) { dialled.Store(true) }
+		victim.Start()
+		defer victim.Close()
+		c, err := newCaller(anchoredAt(anchor))
+		if err != nil {
+			t.Fatal(err)
+		}
+		named := chain.Node{Contact: chain.Contact{Endpoint: victim.Listener.Addr().String(), API: victim.URL}}
+		fellow := named
+		fellow.Key[0]++
+		c.outside, c.status.Node, c.status.Census.Members = true, named, []chain.Node{named, fellow}
+		runAll(t.Context(), c.inbound, c.api, c.section)
+		c.close()
+		if dialled.Load() != want {
+			t.Errorf("with anchors at %s, it dials: %v", anchor, !want)
+		}
+	}
+}
+
 func TestCapBeyondTheDisk(t *testing.T) {
 	if got := space(t.TempDir(), 1<<60); got.Verdict == OK {
 		t.Errorf("got %+v", got)
@@ -41,7 +75,7 @@ func TestCapBeyondTheDisk(t *testing.T) {
 
 // A node that has moved answers where it believes that it is, which is not where others look for it.
 func TestInboundDialsWhatTheSectionLists(t *testing.T) {
-	c, err := newCaller(&chain.Network{})
+	c, err := newCaller(anchoredAt("127.0.0.1:1"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +93,7 @@ func TestInboundDialsWhatTheSectionLists(t *testing.T) {
 
 // Many routers cannot be dialled from inside. The anchors' dialling back shows that the port is open all the same.
 func TestANewcomerBehindARouterGoesByTheAnchors(t *testing.T) {
-	c, err := newCaller(&chain.Network{})
+	c, err := newCaller(anchoredAt("127.0.0.1:1"))
 	if err != nil {
 		t.Fatal(err)
 	}

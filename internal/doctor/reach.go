@@ -5,30 +5,73 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api"
+	"github.com/lanternet/lanternet/internal/daemon/inward"
 	"github.com/lanternet/lanternet/internal/daemon/transport"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// caller dials a running node and its section, as a stranger would.
-type caller struct {
+// line is a way to call nodes, as a stranger.
+type line struct {
 	stranger *transport.Identity
 	web      *http.Transport
-	status   call.Status
+}
+
+func newLine(network *chain.Network) (line, error) {
+	stranger, err := transport.NewIdentity(network.ID, quorum.GenerateSecret())
+	return line{stranger, api.NewTransport()}, err
+}
+
+// caller dials a running node and its section, as a stranger would.
+type caller struct {
+	line           // for what the operator has given
+	guarded line   // for what other nodes have named
+	url     string // at which the node was asked
+	status  call.Status
 	// outside says that this is not the node's own machine. Many routers cannot be dialled
 	// from inside, so there a failure to reach an admitted node is only a warning.
 	outside bool
 }
 
 func newCaller(network *chain.Network) (*caller, error) {
-	stranger, err := transport.NewIdentity(network.ID, quorum.GenerateSecret())
-	return &caller{stranger: stranger, web: api.NewTransport()}, err
+	given, err := newLine(network)
+	if err != nil {
+		return nil, err
+	}
+	guarded, err := newLine(network)
+	if err != nil {
+		return nil, err
+	}
+	guarded.stranger.Guard, guarded.web.DialContext = inward.ForClient(network), inward.Refusing(network).DialContext
+	return &caller{line: given, guarded: guarded}, nil
+}
+
+func (c *caller) close() {
+	c.web.CloseIdleConnections()
+	c.guarded.web.CloseIdleConnections()
+}
+
+// lineTo returns the line to a host that the node has named for itself. A node on another machine may be anybody's.
+func (c *caller) lineTo(host string) line {
+	if c.outside && host != hostOf(c.url) {
+		return c.guarded
+	}
+	return c.line
+}
+
+func hostOf(api string) string {
+	parsed, err := url.Parse(api)
+	if err != nil {
+		return ""
+	}
+	return parsed.Hostname()
 }
 
 // ExamineFromOutside checks from another machine that the node with its API at url
@@ -38,7 +81,7 @@ func ExamineFromOutside(ctx context.Context, network *chain.Network, url string)
 	if err != nil {
 		return nil, err
 	}
-	defer c.web.CloseIdleConnections()
+	defer c.close()
 	c.outside = true
 	if err := c.ask(ctx, url); err != nil {
 		return nil, err
@@ -49,6 +92,7 @@ func ExamineFromOutside(ctx context.Context, network *chain.Network, url string)
 func (c *caller) ask(ctx context.Context, url string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	c.url = url
 	c.status, err = api.NewRemote(c.web, url).Status(ctx)
 	return err
 }
@@ -77,7 +121,7 @@ func (c *caller) inbound(ctx context.Context) Finding {
 	endpoint := contact.Endpoint
 	host, port, _ := net.SplitHostPort(endpoint)
 	hint := fmt.Sprintf("open or forward TCP port %s, and set --endpoint to the machine's public address", port)
-	err := c.stranger.Check(ctx, contact)
+	err := c.lineTo(host).stranger.Check(ctx, contact)
 	ip, own := net.ParseIP(host), c.status.Node.Endpoint
 	switch {
 	case err != nil && own != endpoint:
@@ -112,7 +156,7 @@ func (c *caller) api(ctx context.Context) Finding {
 	if contact.API == "" {
 		return Finding{"api", Warning, "its section lists no API for it, so it serves no applications", ""}
 	}
-	status, err := api.NewRemote(c.web, contact.API).Status(ctx)
+	status, err := api.NewRemote(c.lineTo(hostOf(contact.API)).web, contact.API).Status(ctx)
 	switch {
 	case err != nil:
 		return c.unreachable("api", contact.API, err, "open or forward that port: applications talk to their own section's members")
@@ -132,7 +176,7 @@ func (c *caller) section(ctx context.Context) Finding {
 	var group sync.WaitGroup
 	for i, member := range members {
 		group.Go(func() {
-			if member.Key != c.status.Node.Key && c.stranger.Check(ctx, member.Contact) != nil {
+			if member.Key != c.status.Node.Key && c.guarded.stranger.Check(ctx, member.Contact) != nil {
 				silent[i] = member.Endpoint
 			}
 		})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/admin"
+	"github.com/lanternet/lanternet/internal/daemon/inward"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/daemon/router"
 	"github.com/lanternet/lanternet/internal/daemon/store"
@@ -136,7 +137,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	d.place = place{identity: identity, seeds: config.Seeds, endpoint: found.Endpoint, public: finder.public}
+	d.place = place{identity: identity, seeds: config.Seeds, endpoint: found.Endpoint}
+	identity.Guard = inward.ForNode(config.Network, found.Endpoint)
 	d.place.update(nil, core.Effects{Network: config.Network})
 	peers := transport.New(identity, rawio.ForPeers.Listener(config.Peers), config.Seams.Receiver(d.inbox), config.Log)
 	defer peers.Close()

@@ -12,7 +12,6 @@ import (
 type place struct {
 	identity *transport.Identity
 	seeds    []chain.Contact
-	public   bool
 
 	endpoint, listing string
 	network           *chain.Network
@@ -34,6 +33,6 @@ func (p *place) update(inputs []core.Input, effects core.Effects) {
 		p.network = effects.Network
 	}
 	if p.endpoint != before.endpoint || p.listing != before.listing || p.network != before.network {
-		p.identity.SetEndpoints(transport.Endpoints{Own: []string{p.endpoint, p.listing}, Given: slices.Concat(p.seeds, p.network.Latest().Contacts()), Public: p.public})
+		p.identity.SetEndpoints(transport.Endpoints{Own: []string{p.endpoint, p.listing}, Given: slices.Concat(p.seeds, p.network.Latest().Contacts())})
 	}
 }

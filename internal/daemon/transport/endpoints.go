@@ -18,12 +18,11 @@ type Endpoints struct {
 	Own []string
 	// Given are the contacts that come from an operator, who may know a node by another name than its own.
 	Given []chain.Contact
-	// Public says that the network is, so that no other contact is dialled at a private address.
-	Public bool
 }
 
 func (e *Endpoints) gives(to chain.Contact) bool {
-	return slices.ContainsFunc(e.Given, func(given chain.Contact) bool { return given.Key == to.Key && given.Endpoint == to.Endpoint })
+	same := func(given chain.Contact) bool { return given.Key == to.Key && given.Endpoint == to.Endpoint }
+	return e != nil && slices.ContainsFunc(e.Given, same)
 }
 
 // SetEndpoints has id check where it is dialled, and say where it dials. Until then it does neither.

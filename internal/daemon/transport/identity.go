@@ -35,6 +35,9 @@ const (
 
 // Identity is what a node shows its peers.
 type Identity struct {
+	// Guard, if set before the first dial, judges the address of each contact that is not given.
+	Guard inward.Guard
+
 	key         quorum.PublicKey
 	network     quorum.Hash
 	certificate tls.Certificate
@@ -69,12 +72,15 @@ func (id *Identity) Check(ctx context.Context, contact chain.Contact) error {
 }
 
 func (id *Identity) dial(ctx context.Context, to chain.Contact, purpose string) (*conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: func(network, address string, socket syscall.RawConn) error {
-		if e := id.endpoints.Load(); e != nil && e.Public && inward.Dial(address) && !e.gives(to) {
-			return inward.ErrRefused
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer.ControlContext = func(ctx context.Context, network, address string, socket syscall.RawConn) error {
+		if id.Guard != nil && !id.endpoints.Load().gives(to) {
+			if err := id.Guard(ctx, address); err != nil {
+				return err
+			}
 		}
 		return rawio.ForDials.Control(network, address, socket)
-	}}
+	}
 	if _, err := netip.ParseAddrPort(to.Endpoint); err != nil {
 		dialer.Timeout += LookupTimeout
 	}
