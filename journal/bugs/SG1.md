@@ -13,7 +13,7 @@ If only 9 took 2 s, the handover took 58 s.
 
 **Test.** `TestSlowDisksLengthenAHandoverOnlyByTheirSyncs`, and two planted bugs. Those handovers now take 27 s and 16 s, and 54 s if all syncs take 4 s. The daemon's timing of its syncs has no test on a slow disk.
 
-**Cost.** A new message between members, and nothing while syncs are quick. While they are slow, a dead or hostile leader is waited for longer too. A sync counts up to 10 s, so far slower disks can still stop a handover until they recover.
+**Cost.** A new message between members, and nothing while syncs are quick. While they are slow, a dead or hostile leader is waited for longer too. Far slower disks were [HG61](HG61.md).
 
 **Tries that failed.** Going by a member's own disk alone. With 14 of 22 slow, the other 8 refused each proposal before it came, and that was enough to spoil every round.
 

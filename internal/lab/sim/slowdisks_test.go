@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // So many members have slow disks that every quorum needs some, as on one crowded host. A handover takes a few dozen syncs in a row at most.
@@ -27,7 +26,9 @@ func TestSlowDisksLengthenAHandoverOnlyByTheirSyncs(t *testing.T) {
 
 func TestAHandoverEndsOnDisksWhoseSyncsTakeAMinute(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "KN14", "has no successor", handOverOnSlowDisks(t, 22, time.Minute))
+	if err := handOverOnSlowDisks(t, 22, time.Minute); err != nil {
+		t.Error(err)
+	}
 }
 
 func handOverOnSlowDisks(t *testing.T, slow int, sync time.Duration) error {

@@ -11,6 +11,9 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// maxDiskRounds keeps the wait for disks from overflowing.
+const maxDiskRounds = 1 << 10
+
 // timeouts lengthens the agreement's timeouts for copying, slow disks and overload, and wakes it when one has run out.
 // They decide only how soon a leader is given up, and never what is agreed.
 type timeouts struct {
@@ -111,7 +114,7 @@ func (o *timeouts) updateSlack() time.Duration {
 }
 
 func (o *timeouts) noteSlowDisk(seat int, by time.Duration) {
-	o.slow[seat] = min(by, load.SlowestDisk)
+	o.slow[seat] = min(by, maxDiskRounds*load.SlowestDisk)
 	if o.term.Agreement != nil {
 		o.term.Agreement.Allow(o.margin())
 	}
@@ -119,12 +122,13 @@ func (o *timeouts) noteSlowDisk(seat int, by time.Duration) {
 
 // diskWait is how much longer a step takes for slow disks. Those are this member's own, or those of so many members
 // that every quorum of working members needs one. A member that went by its quick disk alone would refuse each
-// proposal before it came.
+// proposal before it came. A third or fewer may be liars, so their word has a bound, which grows with each round.
 func (o *timeouts) diskWait() time.Duration {
 	t := o.term
-	waits, most := o.slow, slices.Max(o.slow[:])
+	bound := load.SlowestDisk * time.Duration(1+min(t.Round(), maxDiskRounds))
+	waits, most := o.slow, min(slices.Max(o.slow[:]), bound)
 	for seat := range (o.health.SuspectedSeats() | t.Agreement.Behind()).All() {
-		waits[seat] = most
+		waits[seat] = max(waits[seat], most)
 	}
 	slices.Sort(waits[:])
 	return max(o.ownDiskWait(), waits[len(waits)-t.Roster.Witnesses()])

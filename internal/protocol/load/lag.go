@@ -41,12 +41,13 @@ const (
 	// A shorter one, beyond onePause, was a pause too if no turn has had to wait in pauseProved after it.
 	pauseProved = baseTimeout
 
-	// QuickSync is the longest sync for which the fixed times leave room. A slower one counts up to longestSync.
+	// QuickSync is the longest sync for which the fixed times leave room.
+	// A slower one counts beyond longestSync only as far as the one before it was slow too, since one may be a stall.
 	QuickSync   = 100 * time.Millisecond
 	longestSync = 10 * time.Second
 	// A promise waits for the sync that is under way and then for its own, and so does the answer to it.
 	syncsInARow = 4
-	// SlowestDisk is the most that a disk adds to any wait.
+	// SlowestDisk is the most that one member's disk adds to a first wait.
 	SlowestDisk = syncsInARow * longestSync
 )
 
@@ -57,6 +58,7 @@ type Gauge struct {
 	last            time.Duration // the wait of the turn before
 	rounds          [2]reading    // the median waits in the node's last rounds
 	disk            reading       // the slowest sync of late, beyond QuickSync
+	lastSync        reading       // the last sync that was slow
 	machine, voters usage         // of its own machine, and of the median voter in its last round
 	excess          float64       // of the first over the second
 	attested        time.Time     // the start of the last period for which the section has said that it is busy
@@ -122,7 +124,12 @@ func (g *Gauge) Voted(now time.Time, waits []time.Duration) {
 
 // Synced notes how long a sync took. Its thread has also had to wait for a CPU, which the lag counts already.
 func (g *Gauge) Synced(now time.Time, took time.Duration) {
-	if slow := min(took-g.own.read(now), longestSync) - QuickSync; slow >= g.disk.read(now) {
+	believed := longestSync
+	if inARow := now.Sub(g.lastSync.at) <= 2*took; inARow {
+		believed = max(believed, g.lastSync.lag)
+	}
+	g.lastSync = reading{took, now}
+	if slow := min(took-g.own.read(now), believed) - QuickSync; slow >= g.disk.read(now) {
 		g.disk = reading{slow, now}
 	}
 }

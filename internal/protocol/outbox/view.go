@@ -58,7 +58,7 @@ func (v *view) onlyLate(d *pendingDelivery) bool {
 // slow reports whether a client would take this node for silent before its messages could be accepted.
 func (v *view) slow() bool {
 	_, serving := v.Atlas.Serving()
-	delay := load.Stretch(v.Env.Lag()) + v.Env.Gauge.Disk(v.Env.Now)
+	delay := load.Stretch(v.Env.Lag()) + min(v.Env.Gauge.Disk(v.Env.Now), load.SlowestDisk)
 	return !serving || v.Rounds.Stalled() || delay > load.Timeout(0)/4
 }
 
