@@ -12,15 +12,20 @@ import (
 // clockStep is how far the time may run ahead of the one in the archive, so that few calls write.
 const clockStep = time.Minute
 
+// answerLife is how long the answer to a challenge may take.
+const answerLife = time.Minute
+
 // Clock returns now, or the latest time that it has returned if that is later, since a clock
 // that is set back would revive expired keys. After a restart it is at most a minute behind that.
-// Only Rewind lowers it.
+// If now has a monotonic reading, Clock also advances by what that has counted, so a clock that is held still keeps
+// no key alive. Only Rewind lowers it.
 func (v *Verifier) Clock(now time.Time) time.Time { return v.clock.read(now) }
 
 // clock is a time that never runs backwards by itself, even across restarts.
 type clock struct {
 	*basis
 	latest, saved time.Time // the times that it has last returned, and last written
+	counted       time.Time // the latest monotonic reading
 }
 
 func (c *clock) read(now time.Time) time.Time {
@@ -28,14 +33,27 @@ func (c *clock) read(now time.Time) time.Time {
 		c.archive.load(clockShelf, quorum.Hash{}, timeValue(&c.saved))
 		c.latest = c.saved
 	}
-	now = now.Round(0) // so as to compare by the wall clock, which is the one that can be set
-	if now.After(c.latest) {
-		c.latest = now
+	wall := now.Round(0)
+	if now != wall { // Only this tells whether there is a monotonic reading.
+		c.count(now)
+	}
+	if wall.After(c.latest) {
+		c.latest = wall
 	}
 	if c.latest.Sub(c.saved) >= clockStep {
 		c.save()
 	}
 	return c.latest
+}
+
+// count adds the time that has passed by the monotonic clock, which cannot be set.
+func (c *clock) count(now time.Time) {
+	if c.counted.IsZero() {
+		c.counted = now
+	}
+	if now.After(c.counted) {
+		c.latest, c.counted = c.latest.Add(now.Sub(c.counted)), now
+	}
 }
 
 func (c *clock) rewind(to time.Time) {
@@ -92,17 +110,20 @@ func (v *Verifier) Challenge(now time.Time, nonce quorum.Hash) *Challenge {
 
 // Rewind sets Clock back on the anchors' answer to a challenge that the caller has just made, and reports whether it did.
 //
-// The answer is worthless once Clock has moved on, since it may have been kept back while keys really expired.
+// The answer may have been kept back while keys really expired. So what Clock has counted meanwhile is added, and the
+// answer is worthless once that is much, or the machine's clock has caught up.
 // And anchors that have been retired since the machine's time cannot take v back past the birth of a key that it has accepted.
 func (v *Verifier) Rewind(now time.Time, c *Challenge, answer *Checkpoint, among *Among) bool {
-	if !c.Answered(v.network, answer, among) || !Millis(v.Clock(now)).Equal(c.Ahead) {
+	passed := v.Clock(now).Sub(c.Ahead)
+	stale := passed < 0 || passed > answerLife || Millis(now).After(c.Ahead)
+	if stale || !c.Answered(v.network, answer, among) {
 		return false
 	}
 	early := func(head Trusted) bool { return v.network.early(c.Time, head.Birth) }
 	if slices.ContainsFunc(v.Heads(address.Prefix{}), early) {
 		return false
 	}
-	v.clock.rewind(c.Time)
+	v.clock.rewind(c.Time.Add(passed.Truncate(time.Millisecond)))
 	return true
 }
 

@@ -86,6 +86,14 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		}
 		return answer
 	}
+	if r.ChecksRank() {
+		for s, b := range n.boxes {
+			if s.Sender == r.Asker && s.Recipient == r.Streams[0].Recipient && b.top().Rank > r.Floor {
+				answer.Past.Top = answer.Past.Top.Join(b.top())
+			}
+		}
+		return answer
+	}
 	if r.Floor > 0 {
 		answer.Sent = n.sent(r.Asker)
 	}

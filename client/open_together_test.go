@@ -1,18 +1,17 @@
 package client_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Two clients of one identity are open together, and their clocks are behind its ranks. They then have no order
-// between them, which is a bug. Each keeps its own, and nothing is lost or repeated.
+// Two clients of one identity are open together, and their clocks are behind its ranks.
 func TestClientsThatAreOpenTogether(t *testing.T) {
 	t.Run("AfterAnEarlierClientsClockWasAhead", func(t *testing.T) {
 		inWorld(t, func(w *world) {
@@ -44,10 +43,44 @@ func TestClientsThatAreOpenTogether(t *testing.T) {
 				w.must(err)
 				read += string(letter.Payload)
 			}
-			if read != "0123" && read != "0132" {
+			if read != "0123" {
 				w.Errorf("read %s", read)
 			}
-			knownbug.Expect(w, "KN6", "0132", knownbug.If(read != "0123", "read %s", read))
 		})
 	})
+	// The member that is called refuses nothing, as a liar would not, and all but three lack or hide the higher rank.
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("BesideAFasterClockAndLiars/Restart=", restart), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				config := client.Config{Secret: alice(), Dir: w.TempDir()}
+				slow := w.connected(config)
+				w.delivered(w.send(slow, "1"), time.Minute)
+				other := mail.Stream{Sender: alice().Public(), Recipient: client.IdentityOf(bob()).Address()}
+				ahead, _ := mail.NewMessage(w.chain.Network, alice(), other, mail.Position{}, []byte("2"))
+				ahead.SetRank(w.chain.Network, alice(), mail.RankAt(time.Now().Add(time.Minute)))
+				members := w.members(alice())
+				w.do(func() {
+					_, _ = w.record([]mail.Message{ahead})
+					w.boxes[other].delivered++
+					for _, n := range members[:4] {
+						n.says = func(word *call.Word) bool { word.Past.Top = mail.SignedRank{}; return true }
+					}
+				})
+				w.send(slow, "3")
+				if w.send(slow, "4"); restart {
+					w.must(slow.Close())
+					slow = w.open(config)
+				}
+				w.delivered(w.send(slow, "5"), time.Minute)
+				read := ""
+				for letter, err := range w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)) {
+					w.must(err)
+					read += string(letter.Payload)
+				}
+				if read != "12345" {
+					w.Errorf("read %s", read)
+				}
+			})
+		})
+	}
 }

@@ -157,7 +157,7 @@ func TestTurns(t *testing.T) {
 			}
 		})
 	})
-	t.Run("NoMessageWaitsForAQuestionOnceTheFirstHas", func(t *testing.T) {
+	t.Run("AMessageWaitsForOneQuestionOnceTheFirstHasAsked", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.post("0")
 			members, c := w.members(alice()), w.open(client.Config{Secret: alice()})
@@ -166,13 +166,9 @@ func TestTurns(t *testing.T) {
 				w.Fatal(err)
 			}
 			w.delivered(s, time.Minute)
-			w.do(func() {
-				for _, n := range members {
-					n.conduct = answering[call.Marks](nil)
-				}
-			})
-			w.delivered(w.send(c, "1"), time.Minute)
-			w.delivered(w.send(c, "2"), members[0].roundTrip+acceptTime+deliverTime+time.Millisecond)
+			for _, text := range []string{"1", "2"} {
+				w.delivered(w.send(c, text), 2*members[0].roundTrip+acceptTime+deliverTime+time.Millisecond)
+			}
 			w.mailboxHas("0", "1", "2")
 		})
 	})

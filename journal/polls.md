@@ -1,6 +1,6 @@
 # Order without a poll for each message
 
-**Decision.** A message's rank is its client's clock, kept above a floor that a quorum gives once for each client. The outbox's certificate says whether the sender has other streams. A follower asks once which streams are new. [api.md](../docs/api.md#order) has the rules.
+**Decision, to which [a check of each rank](rank-checks.md) has since been added.** A message's rank is its client's clock, kept above a floor that a quorum gives once for each client. The outbox's certificate says whether the sender has other streams. A follower asks once which streams are new. [api.md](../docs/api.md#order) has the rules.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# KN8. A client whose clock and connections an attacker holds takes forged receipts
+# KN8. A client that starts again while an attacker holds its clock and connections takes forged receipts
 
 State: open.
 
@@ -6,8 +6,13 @@ State: open.
 
 **How it showed.** A client came back after a month, with its clock set to the hour at which it had left. It took a receipt from the holders of a key that had long expired. That is outside the assumption that clocks are within five minutes.
 
-**Cause.** By its clock the saved key is live, so it asks no anchor. A clock that is held still under a running client does the same.
+**Cause.** By its clock the saved key is live, so it asks no anchor. A clock that was held still under a running client did the same.
 
-**Fix.** TU1 shows that none is possible for a client that starts again, while mail must flow without the anchors. A running client could count by the monotonic clock. That is not built, and has no test of its own.
+**Fix.** For a running client, in Go and TypeScript: the time by which keys are judged advances by at least what the monotonic clock has counted. That time no longer stands still during a challenge, so `Rewind` adds what the answer took, and refuses one that took over a minute.
 
-**Test.** `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`, in `client`, is expected to fail.
+What stays open is time that the monotonic clock does not count: a client that starts again, or whose machine was suspended. TU1 shows that no fix is possible there, while mail must flow without the anchors.
+
+**Test.** `TestAClockThatIsHeldStillKeepsNoKeyAlive` and `TestARewindAddsTheTimeThatItsAnswerTook`, in `chain`, and "a clock that is held still under a running client keeps no key alive", in `trust.test.ts`.
+`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`, in `client`, is expected to fail.
+
+**Cost.** A running client whose clock was ahead keeps that lead, where it used to wait for the clock to catch up. Its keys expire that much early. Once one that it needs has, the anchors' word ends the lead.

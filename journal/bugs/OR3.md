@@ -1,6 +1,6 @@
 # OR3. A clock that was ahead leaves later clients without an order between them
 
-State: reopened as [KN6](KN6.md).
+State: fixed, as [KN6](KN6.md).
 
 **Found by.** A review of [ranks from a clock](../polls.md).
 

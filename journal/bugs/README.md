@@ -11,7 +11,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [KN6](KN6.md): If two clients of one identity run at once, and a clock is or was wrong, a message can be read before one that already had its receipt. (`TestClientsThatAreOpenTogether`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA53](WA53.md): Mail that is discarded while a slow reader has it in hand is counted as missed, and is still read. The false count can hide a later loss from that reader, but not from a drain. (`TestMailThatIsStillYieldedIsNotMissed`)
@@ -24,7 +23,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
 - [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
-- [KN8](KN8.md): An attacker who holds a client's clock and connections, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
+- [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
 ## A section stops, or refuses new mail
 
@@ -44,16 +43,12 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
-- [HG4](HG4.md): If a gateway or Go client has mail for over a thousand recipients who refuse it, none of its other mail leaves. A restart does not help. (`TestOpenBugs/HG4`)
 - [HG7](HG7.md): At 256 kbit/s upstream, a Go reader that has read about 2,000 streams gets no more mail, and says nothing, until it is restarted. Faster lines take more streams. (`TestOpenBugs/HG7`)
 - [HG8](HG8.md): After catching up with 500 streams at 256 kbit/s upstream, a Go reader uploads without end. Its later acknowledgements are not stored, and new mail may stop coming. (`TestOpenBugs/HG8`)
 - [HG9](HG9.md): At 256 kbit/s upstream, with 1,000 streams of one sender waiting, drains end as incomplete in a healthy section, and TypeScript's `receive` gives nothing. (`TestOpenBugs/HG9`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
 - [HG13](HG13.md): In a section that a flood has crowded, a recipient that has ever read can neither allow a sender nor add a device. (`TestOpenBugs/HG13`)
 - [HG39](HG39.md): At 256 kbit/s, with mail from 300 senders waiting, a recipient can neither list its mailbox nor block a sender. (`TestOpenBugs/HG39`)
-- [HG23](HG23.md): After some 1,500 identities have asked for confirmations and refused them, `recv --drain` sends nobody else one. (`TestOpenBugs/HG23`)
-- [HG19](HG19.md): An open TypeScript client that has neither sent nor read for six hours needs the anchors for its next message. The message waits. (`TestOpenBugs/HG19`)
-- [HG20](HG20.md): In a browser, mail for a hundred recipients in a section that is down makes other mail late, and drains fail. Over plain HTTP a few are enough. (`TestOpenBugs/HG20`)
 - [HG26](HG26.md): The default mailbox holds only three files of 64 MiB. Four that come at once can all stall, until one is discarded. (`TestOpenBugs/HG26`)
 
 ## A node stays down or out

@@ -24,7 +24,6 @@ Only the anchors' fresh word differs, and to wait for that at every start, and e
 | A proof of sequential work | It shows that at least so much time has passed. The client needs to know that at most so much has. |
 
 **One part can be beaten:** a clock that is held still under a *running* client. An attacker who sets the clock through the network does not hold the monotonic clock, so the two histories differ there.
-A node already counts time by it (`internal/daemon/node/clock.go`), and `Verifier.Clock` deliberately drops that reading. Both clients could advance their time by at least what the monotonic clock has counted.
-That is not built. It must be reconciled with `Rewind`, since a clock that was wrongly ahead would no longer be caught up with, and a reboot defeats it.
+Both clients [now count by it](KN8.md). A reboot defeats that.
 
 **Test.** `TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight` in `client`, beside the expected failure `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`.

@@ -5,6 +5,7 @@ import { backOff, Deadline, LateError, sleep } from "./patience.js";
 import { witnesses } from "./quorum.js";
 import { longestWait, ago } from "./restraint.js";
 import type { Member, Section } from "./section.js";
+import { callLimit, EvictedError, leastTurn } from "./slots.js";
 import type { Window } from "./window.js";
 import type { Hex } from "./wire.js";
 
@@ -18,6 +19,9 @@ const receiptTime = 5_000;
 
 /** The refusals that no retry will change. "malformed" is not one: a forwarder can make a request so, and leave its transcript the same. */
 const final = ["conflict", "signature", "too large"];
+
+/** Says whether a refusal is of one stream, and says nothing of the others. */
+const isOwnRefusal = (error: unknown) => error instanceof RefusedError && ["mailbox full", "window full"].includes(error.reason);
 
 /** Makes one call, and resolves with a verified receipt. */
 type Hand<T> = (member: Member, signal: AbortSignal) => Promise<T>;
@@ -46,6 +50,10 @@ export class Courier<T> {
   private began = 0;
   private waits = 0;
   private accepted = false;
+  /** How often it has had to give up a call for another's sake. */
+  private evictions = 0;
+  /** The members that have refused it for a reason of its own. */
+  private readonly objectors = new Set<Hex>();
   private readonly called = new Set<Hex>();
   private latest?: Call;
   private readonly refusers = new Set<Hex>();
@@ -59,7 +67,7 @@ export class Courier<T> {
   private readonly over: Deadline;
 
   /** If it is `thorough`, a refusal ends it only once every member has had a turn. */
-  constructor(private readonly section: Section, private readonly window: Window, private readonly stream: object, private readonly thorough = false) {
+  constructor(private readonly section: Section, private readonly window: Window, private readonly stream: { readonly recipient: Hex }, private readonly thorough = false) {
     this.over = new Deadline(Infinity, section.around.closed);
   }
 
@@ -71,7 +79,8 @@ export class Courier<T> {
       let count = (error instanceof LateError || this.told()) && !this.restrained() ? Math.min(this.missing(), 2) : 1;
       // A stream that is owed a receipt needs no place, since asking for that adds no mail.
       if (!this.accepted) {
-        await this.window.enter(this.stream, since);
+        if (this.objectors.size >= witnesses(this.section.verifier.home.roster)) await this.window.retry(this.stream);
+        else await this.window.enter(this.stream, isOwnRefusal(error) ? performance.now() : since);
         if (this.accepted) count = 0; // an earlier call has done it meanwhile
       }
       error = await this.callNext(count, upload, hand).catch((error) => error);
@@ -111,7 +120,7 @@ export class Courier<T> {
     if (this.accepted) return;
     if (full) this.window.full();
     // A word that comes later says nothing of why this call waits.
-    else if (!call.told || !busy) this.window.setAside(this.stream);
+    else if (!call.told || !busy) this.window.setAside(this.stream, this.evict);
     const first = !this.told();
     call.told = true;
     if (!first) return;
@@ -131,7 +140,7 @@ export class Courier<T> {
     this.accepted = true;
     this.began = Date.now();
     this.section.restraint.served(ago(this.latest?.made));
-    this.window.accepted(this.stream);
+    this.window.answered(this.stream);
     this.gap?.restart(this.patience());
   }
 
@@ -147,6 +156,11 @@ export class Courier<T> {
   /** Whether further calls would only add to the load. */
   private restrained = (): boolean => this.busy() || this.unheard() || this.missing() <= 0;
   private callAt = ({ key }: Member): Call | undefined => this.calls.filter(({ member }) => member.key === key).at(-1);
+
+  /** Hangs up on all members, to make room for another stream. */
+  private evict = (): void => {
+    for (const { deadline } of this.calls) deadline.end(new EvictedError("another stream needs its place"));
+  };
 
   private endSilence(call: Call): void {
     if (!call.answered) this.section.restraint.answered(call.member, ago(call.made));
@@ -188,15 +202,18 @@ export class Courier<T> {
     }
     const chosen = members.filter(({ key }) => !this.called.has(key)).slice(0, count);
     for (const { key } of chosen) this.called.add(key);
+    const slots = chosen.map((member) => this.takeSlot(member, upload));
+    await slots[0]?.taken;
+    over.throwIfAborted();
     if (this.failures === 0) this.began = Date.now();
     const gap = (this.gap = new Deadline(this.patience() + upload, over));
     const failed = new Deadline(Infinity, over);
     let open = chosen.length;
-    for (const member of chosen) {
-      const call = (this.latest = { member, made: Date.now(), deadline: new Deadline(Infinity, over) });
+    for (const [at, member] of chosen.entries()) {
+      const call = (this.latest = { member, made: Date.now(), deadline: slots[at]!.call });
       if (this.calls.push(call) > witnesses(section.verifier.home.roster) + 1) this.hangUp();
       section.restraint.called(member);
-      void this.follow(call, hand(member, call.deadline.signal)).then((error) => {
+      void this.follow(call, slots[at]!.taken.then(() => hand(member, call.deadline.signal))).then((error) => {
         if (this.outcome) this.over.end();
         else if (--open === 0) [gap, failed].forEach((wait) => wait.end(error));
       });
@@ -205,6 +222,15 @@ export class Courier<T> {
     if (why instanceof LateError) await this.holdBack(failed.signal);
     failed.end(why);
     return failed.signal.reason;
+  }
+
+  /** Returns what ends a call, and the wait for its slot. Its turns grow, in case the section is only slow. */
+  private takeSlot({ api }: Member, upload: number): { call: Deadline; taken: Promise<void> } {
+    const call = new Deadline(Infinity, this.over.signal);
+    const destination = this.section.verifier.head(this.stream.recipient).prefix;
+    const fresh = this.evictions === 0 && !this.accepted && !this.told() && this.objectors.size === 0;
+    const turn = Math.min(leastTurn * (1 + this.evictions), longestWait);
+    return { call, taken: this.window.slots.take({ call, destination, fresh, upload, turn }, callLimit(api)) };
   }
 
   /** Ends a call that no longer counts, or else the oldest. */
@@ -242,8 +268,10 @@ export class Courier<T> {
       if (!this.outcome) section.prefer(member);
       this.outcome ??= { receipt };
     } catch (error) {
+      if (deadline.signal.reason instanceof EvictedError) return (this.evictions++, deadline.signal.reason);
       if (!deadline.signal.aborted) section.around.onTrouble(error);
       if (error instanceof RefusedError && final.includes(error.reason)) this.refusers.add(member.key);
+      if (isOwnRefusal(error)) this.objectors.add(member.key);
       const { roster } = section.verifier.home;
       if (roster.filter((key) => this.refusers.has(key)).length >= witnesses(roster)) this.refusal ??= { refusal: error };
       if (!this.thorough) this.outcome ??= this.refusal;
@@ -260,12 +288,13 @@ export class Courier<T> {
     const { section, window } = this;
     const { onTrouble } = section.around;
     this.smooth = false;
+    if (error instanceof EvictedError) return;
     if (error instanceof LateError) {
       onTrouble(error);
       if (this.busy()) return;
       if (this.told()) {
         this.waits++;
-        window.setAside(this.stream); // nobody has proved that the section is full
+        window.setAside(this.stream, this.evict); // nobody has proved that the section is full
       } else if (this.enough() && !this.accepted) window.silent();
       // Those who say to wait may have sealed, and not know that the section has moved on.
       if (this.told() || this.enough()) this.findSoon();
@@ -275,6 +304,9 @@ export class Courier<T> {
       window.full();
       const pause = Math.min(this.asLongAgain(Date.now(), firstWait), section.restraint.busyFor);
       if (this.latest?.busy) await sleep(pause, this.over.signal);
+    } else if (isOwnRefusal(error)) {
+      window.answered(this.stream);
+      this.findSoon();
     } else {
       window.leave(this.stream);
       await Promise.race([section.find().catch(onTrouble), this.over.ended()]);

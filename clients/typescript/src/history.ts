@@ -11,6 +11,9 @@ const step = 1024n;
 
 const rankAt = (time: number): bigint => BigInt(Math.max(time, 1)) * step;
 
+/** Returns the rank of the millisecond after a rank's. */
+export const stepAbove = (rank: bigint): bigint => (rank / step + 1n) * step;
+
 /** What a client has learnt of its identity's earlier clients, and the clock of its ranks. It is never saved, since a store may be old. */
 export class History {
   /** Once a quorum has answered, the recipients to whom mail may then have been on its way. */
@@ -39,7 +42,7 @@ export class History {
   /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */
   follow(above: bigint, least = rankAt(Date.now() - this.leeway)): bigint {
     const rank = greater(above + 1n, least) | 1n;
-    this.floor = greater(this.floor, (rank / step + 1n) * step);
+    this.floor = greater(this.floor, stepAbove(rank));
     this.tick();
     return rank;
   }

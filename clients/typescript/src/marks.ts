@@ -53,7 +53,7 @@ type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & Partial<Que
 const draw = <T>(some: T[]): T | undefined => some[Math.floor(Math.random() * some.length)];
 
 /** Asks the members again and again, with a new tally under each key. It resolves with nothing if it is aborted, or the client closed. */
-async function canvass<T>(section: Section, identity: Identity, topic: Topic, newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal): Promise<T | undefined> {
+export async function canvass<T>(section: Section, identity: Identity, topic: Topic, newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal): Promise<T | undefined> {
   const { network, closed, onTrouble } = section.around;
   const over = new Deadline(Infinity, closed, signal);
   const nonce = BigInt(`0x${hex.encode(randomBytes(8))}`);

@@ -1,9 +1,17 @@
 // Flow control: docs/api.md, section 4.
 
 import { Uplink } from "./line.js";
+import { ago, longestWait } from "./restraint.js";
+import { Slots } from "./slots.js";
 
-/** The most streams that may have messages on offer which are not yet accepted. */
+/** Bounds the window. Streams that are aside count against it, beyond the first asideKept. */
 export const maxOpen = 512;
+/** With so many streams aside, others may have to evict them. */
+const asideKept = maxOpen / 2;
+/** A stream stays aside for at least so long. */
+const leastAside = 1_000;
+/** Bounds the refused streams that are offered again at once. */
+const maxRetrying = 32;
 
 interface Waiter {
   stream: object;
@@ -14,19 +22,30 @@ interface Waiter {
 /**
  * Keeps a client's calls from multiplying with its backlog. Once it is told that the section is full,
  * it lets one stream go at a time, oldest first, and one more for each acceptance. Silence halves it.
+ *
+ * No number of streams that are stuck for reasons of their own holds up the others. Refused ones take turns outside
+ * the window. Those that are aside keep their calls open until there are too many, and then take turns too.
  */
 export class Window {
   readonly uplink = new Uplink();
+  readonly slots = new Slots();
   private size = maxOpen;
   private readonly open = new Set<object>();
-  /** The streams that wait for reasons of their own, and so count only against maxOpen. */
-  private readonly aside = new Set<object>();
+  /** The streams that wait for reasons of their own, oldest first. */
+  private readonly aside = new Map<object, { since: number; evict: () => void }>();
+  private readonly retrying = new Set<object>();
+  /** The streams that wait to be retried. */
+  private readonly refused = new Map<object, () => void>();
+  /** The streams that have been aside, and what lets each go on once it waits for another turn. */
+  private readonly evicted = new Map<object, (() => void) | undefined>();
+  private timer?: ReturnType<typeof setTimeout>;
   /** Oldest first. */
   private readonly queue: Waiter[] = [];
 
   /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
   async enter(stream: object, since: number): Promise<void> {
     if (this.aside.has(stream) || (this.open.has(stream) && this.open.size <= this.size)) return;
+    if (this.evicted.has(stream)) return this.waitIn(this.evicted, stream);
     let at = this.queue.length;
     while (at > 0 && this.queue[at - 1]!.since > since) at--;
     await new Promise<void>((go) => {
@@ -35,17 +54,38 @@ export class Window {
     });
   }
 
+  /** Resolves once a stream that its section has refused may be offered again. */
+  async retry(stream: object): Promise<void> {
+    if (!this.aside.has(stream) && !this.retrying.has(stream)) await this.waitIn(this.refused, stream);
+  }
+
+  private waitIn(queue: Map<object, (() => void) | undefined>, stream: object): Promise<void> {
+    this.vacate(stream);
+    return new Promise((go) => {
+      queue.set(stream, go);
+      this.resize(this.size);
+    });
+  }
+
   leave(stream: object): void {
-    this.open.delete(stream);
-    this.aside.delete(stream);
+    this.vacate(stream);
     this.resize(this.size);
   }
 
-  /** Frees a stream's place and adds one, or ends its wait for a place. */
-  accepted(stream: object): void {
+  /** Ends a stream's wait for another turn, and says whether it had a place. */
+  private vacate(stream: object): boolean {
+    for (const queue of [this.refused, this.evicted]) {
+      queue.get(stream)?.();
+      queue.delete(stream);
+    }
+    return this.open.delete(stream) || this.aside.delete(stream) || this.retrying.delete(stream);
+  }
+
+  /** The section has dealt with a stream. That frees its place and adds one, or ends its wait for a place. */
+  answered(stream: object): void {
     const at = this.open.has(stream) ? -1 : this.queue.findIndex((waiter) => waiter.stream === stream);
     if (at >= 0) this.queue.splice(at, 1)[0]!.go();
-    if (this.open.delete(stream) || this.aside.delete(stream)) this.resize(this.size + 1);
+    if (this.vacate(stream)) this.resize(this.size + 1);
   }
 
   /** The section takes mail no faster. */
@@ -53,9 +93,9 @@ export class Window {
     this.resize(1);
   }
 
-  /** A stream that waits for a reason of its own must not hold up those to other destinations. */
-  setAside(stream: object): void {
-    if (this.open.delete(stream)) this.aside.add(stream);
+  /** A stream that waits for a reason of its own must not hold up those to other destinations. `evict` ends its calls. */
+  setAside(stream: object, evict: () => void): void {
+    if (this.open.delete(stream) || this.retrying.delete(stream)) this.aside.set(stream, { since: Date.now(), evict });
     this.resize(this.size);
   }
 
@@ -65,10 +105,40 @@ export class Window {
 
   private resize(size: number): void {
     this.size = Math.min(Math.max(size, 1), maxOpen);
-    const room = Math.min(this.size, maxOpen - this.aside.size) - this.open.size;
-    for (const { stream, go } of this.queue.splice(0, Math.max(room, 0))) {
+    clearTimeout(this.timer);
+    while (this.queue.length > 0 && this.makeRoom(Math.max(maxOpen - this.open.size, asideKept), leastAside)) {
+      const { stream, go } = this.queue.shift()!;
       this.open.add(stream);
       go();
     }
+    for (const stream of this.evicted.keys()) {
+      if (!this.makeRoom(asideKept, longestWait)) break;
+      this.vacate(stream);
+      this.open.add(stream);
+    }
+    for (const stream of this.refused.keys()) {
+      if (this.retrying.size >= Math.min(this.size, maxRetrying)) break;
+      this.vacate(stream);
+      this.retrying.add(stream);
+    }
+  }
+
+  /**
+   * Says whether a further stream may go. While a limit of streams are aside, that takes the eviction of the first of
+   * them, once it has had a turn of some length.
+   */
+  private makeRoom(limit: number, turn: number): boolean {
+    if (this.open.size >= this.size) return false;
+    if (this.aside.size < limit) return true;
+    const [stream, { since, evict }] = this.aside.entries().next().value!;
+    if (ago(since) < turn) {
+      clearTimeout(this.timer);
+      this.timer = setTimeout(() => this.resize(this.size), leastAside / 4);
+      return false;
+    }
+    this.aside.delete(stream);
+    this.evicted.set(stream, undefined);
+    evict();
+    return true;
   }
 }

@@ -341,6 +341,59 @@ test("with all replies frozen, a backlog of 10,000 streams sends the same as one
   assert.deepEqual(sent[1], sent[0]);
 });
 
+test("streams for a section that is down hold up no other, however many they are", async (t) => {
+  const { calls, offered, backlog, wait } = rig(t);
+  const dark = 2 * maxOpen;
+  await backlog(dark + 1);
+  for (let told = 0, seconds = 0; seconds < 3; seconds++, await wait(1_000)) {
+    await Promise.all(calls.slice(told, (told = calls.length)).map((call) => call.say({ waiting: {} })));
+  }
+  assert.ok(offered().includes(dark));
+  assert.ok(new Set(offered().filter((_, at) => !calls[at]!.signal.aborted)).size <= 1.5 * maxOpen);
+});
+
+test("streams that their recipients refuse hold up no other, and go on trying", async (t) => {
+  const { calls, offered, backlog, wait } = rig(t);
+  await backlog(1);
+  await calls[0]!.say({ waiting: { full: true } }); // so that few streams fill the window
+  await backlog(40);
+  let answered = 0;
+  const refuseAll = async (tenths: number) => {
+    for (; tenths > 0; tenths--, await wait(100)) {
+      const open = calls.slice(answered, (answered = calls.length));
+      await Promise.all(open.map((call) => call.refuse("REASON_MAILBOX_FULL", 6n)));
+    }
+  };
+  await refuseAll(10);
+  assert.ok(offered().includes(40));
+  await refuseAll(60);
+  const before = calls.length;
+  await refuseAll(40);
+  assert.equal(new Set(offered().slice(before)).size, 41);
+});
+
+test("in a browser, accepted mail takes turns in few calls, and new mail goes first", async (t) => {
+  const versions = Object.getOwnPropertyDescriptor(process, "versions")!;
+  Object.defineProperty(process, "versions", { ...versions, value: {} });
+  t.after(() => Object.defineProperty(process, "versions", versions));
+  const { calls, offered, backlog, wait } = rig(t);
+  t.mock.method(performance, "now", () => Date.now());
+  let answered = 0;
+  const acceptAll = async (seconds: number) => {
+    const before = calls.length;
+    for (let tenths = 0; tenths < 10 * seconds; tenths++, await wait(100)) {
+      while (answered < calls.length) await calls[answered++]!.attest("outbox", true);
+      assert.ok(calls.filter(({ signal }) => !signal.aborted).length <= 3);
+    }
+    return new Set(offered().slice(before));
+  };
+  await backlog(12);
+  await acceptAll(20);
+  await backlog(1);
+  assert.ok((await acceptAll(3)).has(12));
+  assert.equal((await acceptAll(120)).size, 13);
+});
+
 test("a member that lies with wait costs 4 s, once", async (t) => {
   const { calls, backlog, wait } = rig(t);
   await backlog(1);

@@ -7,6 +7,7 @@ import { type SignedRank, streamID, type Word } from "../src/mail.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
+import { tallyCleared } from "../src/rankcheck.js";
 import { zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
 import { readerFor, startNetwork } from "./network.js";
@@ -28,6 +29,15 @@ test("a rank needs a quorum whose earlier mail has its receipts", () => {
   assert.equal(tally("g", holding(1n, 3n)), undefined);
   assert.equal(tally("g", holding(2n, 5n)), undefined);
   assert.deepEqual(tally("g", holding(3n, 8n)), { top: 2n, unanimous: false, own: false }); // what came later is another client's
+});
+
+test("a third can neither clear a rank that is too low, nor fail one that is high enough", () => {
+  const outcome = (ranks: number[]) => {
+    const tally = tallyCleared(roster, 5n, ["aa", "bb"]);
+    return ranks.map((rank, at) => tally(roster[at % 7]!, saying({ past: topOf(BigInt(rank)) }))).find((count) => count !== undefined);
+  };
+  assert.equal(outcome([0, 0, 0, 0, 9, 9, 9]), 0);
+  assert.equal(outcome([9, 9, 0, 0, 0, 0, 5]), 2);
 });
 
 test("a third can neither hide mail as acknowledged, nor bring back what was confirmed", () => {
@@ -291,6 +301,31 @@ describe("across restarts", { timeout: 600_000 }, () => {
       await sleep(1_000); // by when every member has it
     }
     assert.deepEqual((await drain(bob)).map(({ data }) => new TextDecoder().decode(data)), texts);
+  });
+
+  test("a busy client's message is read after what a client with a faster clock has had a receipt for", async (t) => {
+    const [alice, bob, store] = [new Identity(), await open(t, new Identity()), memoryStore()];
+    // The busy one's first receipt is held up until it has saved its next message.
+    let [arrived, saved] = [() => {}, () => {}];
+    const [arrival, saving] = [new Promise<void>((go) => (arrived = go)), new Promise<void>((go) => (saved = go))];
+    const [busy, fast] = [await open(t, alice, { store }), await open(t, alice)];
+    await busy.send(`${bob.identity}`, "0");
+    const { fetch } = globalThis;
+    const slow = t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      const response = await fetch(url, request);
+      if (!url.endsWith("/Send") || !Buffer.from(request.body as Uint8Array).includes("held up")) return response;
+      const body = await response.arrayBuffer();
+      arrived();
+      return saving.then(() => new Response(body));
+    });
+    const first = busy.send(`${bob.identity}`, "held up", { raw: true });
+    await arrival;
+    const { now } = Date;
+    const clock = t.mock.method(Date, "now", () => now() + 60_000);
+    await fast.send(`${bob.identity}`, "2", { onSaved: () => clock.mock.restore() });
+    await Promise.all([first, busy.send(`${bob.identity}`, "3", { onSaved: saved })]);
+    slow.mock.restore();
+    assert.deepEqual((await drain(bob)).map(text), ["0", "held up", "2", "3"]);
   });
 
   test("a copy gets the receipt of a message that it never ranked", async (t) => {

@@ -17,7 +17,7 @@ func clockMutants() []mutant {
 		inPackage("vectors", "TestAttackVectors/checkpoints_that_set_no"), "as the answer: the verdict",
 	}, {
 		"clock: a client goes back on an answer that was kept back", "chain/clock.go",
-		" || !Millis(v.Clock(now)).Equal(c.Ahead)", "",
+		"if stale ||", "if stale && false ||",
 		inPackage("vectors", "TestAttackVectors/nothing_that_is_replayed"), "kept back: the verdict",
 	}, {
 		"clock: a new client believes its own", "internal/protocol/clientcore/machine.go",

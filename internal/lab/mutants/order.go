@@ -27,6 +27,11 @@ func orderMutants() []mutant {
 			inPackage("protocol/core", "WhileAcceptedMailIsSlow"), "is told",
 		},
 		{
+			"order: a client shows a message whose rank is unchecked",
+			"internal/protocol/clientcore/hold.go", "if s.ordered {", "if false {",
+			client("OpenTogether"), "read [0-9]+",
+		},
+		{
 			"order: a member takes any rank with a receipt",
 			"internal/protocol/stream/apply.go", " && l.Signatures.TopSigned(u.Stream, u.Top)", "",
 			inPackage("protocol/core", "ForgeASendersRank"), "a member has the rank",
@@ -52,14 +57,9 @@ func orderMutants() []mutant {
 			inPackage("protocol/core", "RefusesASlowClock"), "is told",
 		},
 		{
-			"order: a client takes its history from less than a quorum",
-			history, "len(given) >= roster.Quorum()", "len(given) >= roster.Quorum()-1",
-			client("WithAFasterClock"), "read .*, want",
-		},
-		{
-			"order: a client trusts its clock over its history",
-			history, "h.raise(floor)", "",
-			client("WithAFasterClock"), "read .*, want",
+			"order: a client lets a rank pass on less than a quorum's word",
+			"internal/protocol/clientcore/rank_check.go", "[len(t.clears)-t.roster.Quorum()]", "[len(t.clears)-1]",
+			client("OpenTogether"), "read [0-9]+",
 		},
 		{
 			"order: a client overtakes mail that awaited its receipt when it started",
@@ -147,11 +147,6 @@ func orderMutants() []mutant {
 			client("WithAFasterClock"), "read .*, want",
 		},
 		{
-			"order: a client's ranks stand still",
-			history, "clock := mail.RankAt(now)", "clock := mail.RankAt(now) & 0",
-			client("Turns/Honest"), "read .*, want",
-		},
-		{
 			"order: a sender takes a third's word for a rollback",
 			"internal/protocol/clientcore/rollback.go", "if len(short) < h.roster.Quorum() {", "if len(short) < h.roster.Witnesses() {",
 			client("Rollback/IsNotFeigned"), "has reported|bad receipt|has lost the message",
@@ -163,7 +158,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a copy ranks a delivered stream again",
-			rank, "if !past.own {", "if true {",
+			rank, "case !past.own:", "case true:",
 			client("NeverRanked"), "has signed the rank",
 		},
 		{

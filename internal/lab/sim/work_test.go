@@ -29,7 +29,7 @@ func TestTheWorkForAMessage(t *testing.T) {
 	}
 	warm := r.Stretches[0]
 	for name, want := range map[string]float64{
-		report.Frames: 53.3, report.Rounds: 1.1, report.Syncs: 21.5, report.Checks: 135, report.Calls: 3.93,
+		report.Frames: 100.1, report.Rounds: 1.1, report.Syncs: 21.5, report.Checks: 153.6, report.Calls: 4.98,
 	} {
 		if got := float64(warm.Counts[name]) / float64(warm.Receipts); math.Abs(got/want-1) > tolerance {
 			t.Errorf("a message takes %.4g %s, and took %v", got, name, want)

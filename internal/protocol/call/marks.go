@@ -64,6 +64,12 @@ func (q *Question) Code(c *wire.Coder) {
 	c.Bool(&q.Claims)
 }
 
+// ChecksRank reports whether q asks only for a rank above Floor, among all the mail to the first stream's recipient.
+func (q *Question) ChecksRank() bool {
+	unnumbered := len(q.Streams) > 0 && len(q.Reached) == 0
+	return q.Box == mail.Outbox && q.Floor > 0 && unnumbered
+}
+
 // Digest returns what the asker signs.
 func (q *Question) Digest(n *chain.Network) quorum.Hash { return n.Digest("question", q) }
 

@@ -18,6 +18,7 @@
 //   - section.go, refresh.go and member.go find the members, and rank them.
 //   - busy.go and silence.go tell when the section is to be left alone.
 //   - stream.go holds signed messages until a verified receipt covers them, and rank.go orders one stream after another.
+//   - rank_check.go has a quorum check each rank before a node sees its message.
 //   - resume.go goes on in a stream that an earlier client has given up.
 //   - hold.go keeps messages back until their application lets them go.
 //   - recount.go settles a stream in which another copy of its sender has gone on.
@@ -66,7 +67,8 @@
 //
 // At most 512 streams await their certificates, and the others queue, oldest first. Each certificate widens that
 // window by one. "Full" or a refusal for overload shrinks it to 1, and silence from over a third halves it. A stream
-// that waits for a reason of its own frees its place, so that a dead destination holds up no other.
+// that waits or is refused for a reason of its own frees its place, so that a dead destination or a full mailbox holds
+// up no other. Many such streams take turns: see send_queue.go.
 //
 // # Slow lines
 //

@@ -41,8 +41,11 @@ func (h *history) tick(now time.Time) uint64 {
 
 // raise puts all further ranks above one.
 func (h *history) raise(rank uint64) {
-	h.floor = max(h.floor, rank-rank%mail.RankStep+mail.RankStep)
+	h.floor = max(h.floor, stepAbove(rank))
 }
+
+// stepAbove returns the rank of the millisecond after a rank's.
+func stepAbove(rank uint64) uint64 { return rank - rank%mail.RankStep + mail.RankStep }
 
 // historyTally takes the members' words to a question with some floor, until a quorum has given a history.
 // Each rank bears its sender's signature, so they need not agree.

@@ -48,4 +48,10 @@ func (s *Stream) withdraw(count int) {
 func (s *Stream) Held() int { return s.held }
 
 // released returns the number of the last message that nodes may see.
-func (s *Stream) released() uint64 { return s.Tail().Number - uint64(s.held) }
+func (s *Stream) released() uint64 {
+	last := s.Tail().Number - uint64(s.held)
+	if s.ordered {
+		return min(last, s.checked)
+	}
+	return last
+}

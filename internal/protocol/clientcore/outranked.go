@@ -17,10 +17,10 @@ func (k *courier) heedOutranked(from *member, refusal error) bool {
 	if !errors.Is(refusal, mail.ErrOutranked) || len(k.queue) == 0 {
 		return false
 	}
-	if !k.queue[0].Message.MayBeOutranked() || k.outranked == k.queue[0].Position.Number {
+	if !k.queue[0].Message.MayBeOutranked() || k.outranked {
 		return false
 	}
-	k.unranked, k.refuser, k.outranked = true, from, k.queue[0].Position.Number
+	k.unranked, k.refuser, k.outranked = true, from, true
 	k.restart()
 	return true
 }

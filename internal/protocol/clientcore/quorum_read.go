@@ -155,13 +155,17 @@ func (c *quorumRead) call(count int) {
 	c.question.Again, c.latest = c.pause > againPause, m.now
 	request := call.Marks{Question: c.question, Signature: m.network.Sign(c.identity.Secret, c.question.Digest(m.network))}
 	timeout := min(answerTime*time.Duration(1+c.late), laterWait)
+	if c.question.ChecksRank() && c.late == 0 { // it is part of a send, and waits as that does
+		timeout = min(m.section.accepting.overdue(), answerTime)
+	}
 	for range count {
 		to := m.section.best(func(m *member) bool { return slices.Contains(c.called, m) })
-		if !first || to == nil {
+		near := first || c.question.ChecksRank() && len(c.called) < nearCalls
+		if !near || to == nil {
 			to = c.draw()
 		}
 		if to != nil {
-			c.ask(request, key.Roster, to, first)
+			c.ask(request, key.Roster, to, near)
 		}
 		first = false
 	}

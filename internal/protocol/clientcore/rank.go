@@ -25,10 +25,12 @@ var errUnranked = errors.New("too few members agree that the earlier mail to thi
 type ordering struct {
 	ordered   bool       // its messages have ranks
 	unranked  bool       // no node may see the first of the queue yet
+	outranked bool       // a member's refusal of the first of the queue has been heeded
+	tooLow    bool       // the rank of the message after checked has failed its check
+	checked   uint64     // the last message that nodes may see, as far as its rank goes
+	floor     uint64     // is above the ranks that have been asked about
 	ranking   *scope     // nil unless the section is being asked
-	above     uint64     // the rank that it is to follow, if an earlier question has given that
 	refuser   *member    // has said that the first of the queue is outranked
-	outranked uint64     // the number of the last message of which that was heeded
 	earlier   *receipted // the latest before it that has a receipt, until the section has been asked about that
 }
 
@@ -85,10 +87,11 @@ func (s *Stream) NextRank(now time.Time) uint64 {
 	if !s.ordered {
 		return 0
 	}
+	rank := max(s.identity.history.tick(now), s.floor)
 	if len(s.queue) > 0 {
-		return s.identity.history.tick(now) | 1 // only the first of the queue could ask anew
+		return rank | 1 // only the first of the queue could ask anew
 	}
-	return s.identity.history.tick(now)
+	return rank
 }
 
 // giveRank ranks a message as it is submitted, or marks it as one that must ask.
@@ -101,13 +104,20 @@ func (s *Stream) giveRank(message *mail.Message) {
 	}
 	if s.unranked && len(s.queue) == 0 {
 		message.SetRank(s.m.network, s.identity.Secret, mail.Unranked)
-	} else if message.Rank == 0 || message.Rank < s.identity.history.floor {
+	} else if message.Rank == 0 || message.Rank < max(s.identity.history.floor, s.floor) {
 		message.SetRank(s.m.network, s.identity.Secret, s.NextRank(s.m.now))
 	}
 }
 
-// askRank learns the rank of the first of the queue, unless that is under way.
-func (s *Stream) askRank() {
+// rankRequest is a message that asks for its rank.
+type rankRequest struct {
+	number  uint64
+	above   uint64 // the rank that it is to follow, or 0 until a question has given that
+	covered uint64 // the last message that was submitted before that question
+}
+
+// askRank learns a message's rank, unless a question is under way.
+func (s *Stream) askRank(ask rankRequest) {
 	if s.ranking != nil || len(s.queue) == 0 {
 		return
 	}
@@ -117,6 +127,7 @@ func (s *Stream) askRank() {
 		asked = append(asked, *s.earlier)
 	}
 	question, history := outboxQuestion(asked...), &s.identity.history
+	question.Reached[0] = call.Number(ask.number - 1)
 	if !history.known() {
 		question.Floor = history.tick(s.m.now)
 	}
@@ -124,6 +135,9 @@ func (s *Stream) askRank() {
 	var said *heads
 	newTally := func(roster quorum.Roster) tally {
 		others, said = s.newPastTally(roster), newHeads(roster, len(asked))
+		if ask.above == 0 {
+			ask.covered = s.cover()
+		}
 		return func(from quorum.PublicKey, word *call.Word) bool {
 			said.add(from, word)
 			others.add(from, word)
@@ -144,11 +158,11 @@ func (s *Stream) askRank() {
 			s.reportLoss(said, 1, asked[1])
 		}
 		// Messages that cannot move are offered first, which mends an outbox that alone has forgotten.
-		if s.doubtful() == 0 && s.reportLoss(said, 0, asked[0]) {
+		if len(s.queue) > 0 && s.doubtful() == 0 && s.reportLoss(said, 0, asked[0]) {
 			s.leaveLost()
 			return
 		}
-		s.rank(others)
+		s.rank(others, ask)
 	})
 }
 
@@ -203,47 +217,64 @@ func (t *pastTally) ranks() (ranks []uint64) {
 	return ranks
 }
 
-// rank lets the first of the queue go. If a copy of the records has had it delivered, it stays unranked
+// rank lets a message go that has asked. If a copy of the records has had it delivered, it goes unranked
 // and only asks for its receipt. With another rank, a member could move the message behind later ones.
 //
 // For the same reason a quorum must lack the message at a time when the rank that it follows had been signed.
 // Unless all of this quorum name that rank, a further question shows it.
-func (s *Stream) rank(past *pastTally) {
-	if !past.own {
-		if ranks := past.ranks(); s.above == 0 {
-			s.above = slices.Max(ranks)
-			if slices.Min(ranks) < s.above {
-				s.askRank()
+func (s *Stream) rank(past *pastTally, ask rankRequest) {
+	switch {
+	case ask.number <= s.delivered.Number || ask.number > s.Tail().Number: // it has ended meanwhile
+	case !past.own:
+		if ranks := past.ranks(); ask.above == 0 {
+			ask.above = slices.Max(ranks)
+			if slices.Min(ranks) < ask.above {
+				s.askRank(ask)
 				return
 			}
 		}
-		s.signAbove(s.above, past.waited)
+		s.signAbove(ask, past.waited)
+		s.checked = max(s.checked, ask.covered)
+	case ask.number > s.delivered.Number+1:
+		return // it asks again once the earlier ones have their receipts
+	case s.checked < ask.number:
+		s.queue[0].Message.SetRank(s.m.network, s.identity.Secret, mail.Unranked)
+		s.checked = ask.number
 	}
-	s.unranked, s.above, s.refuser = false, 0, nil
+	s.unranked, s.tooLow, s.refuser = false, false, nil
 	s.m.sender.changed(s)
 }
 
-// signAbove gives the first of the queue an odd rank just above one. It never lowers a rank that it has had.
+// signAbove gives a message an odd rank just above one, and the others that its question covers at least that.
+// It never lowers a rank.
 //
 // A message that may bear another rank too takes a smaller step. The outbox may keep only that other, and a later
 // message that follows the same rank as this one must still come after it.
-func (s *Stream) signAbove(above uint64, waited bool) {
+func (s *Stream) signAbove(ask rankRequest, waited bool) {
 	const refusedStep, restoredStep, freshStep = 1, 3, 5
-	first, step := &s.queue[0].Message, uint64(freshStep)
-	least := mail.RankAt(s.m.now.Add(-mail.RankLeeway(s.m.network)))
-	if s.queue[0].rewrite == nil {
+	covered, step := s.between(ask.number-1, min(ask.covered, s.Tail().Number)), uint64(freshStep)
+	least := covered[0].Message.Rank
+	if least == mail.Unranked {
+		least = mail.RankAt(s.m.now.Add(-mail.RankLeeway(s.m.network)))
+	}
+	if covered[0].rewrite == nil {
 		step = restoredStep
 	}
 	if s.refuser != nil {
-		least, step = first.Rank, refusedStep
-		if above < least && !waited {
+		step = refusedStep
+		if ask.above < least && !waited {
 			s.m.section.demote(s.refuser, errNotOutranked)
 		}
 	}
 	if s.m.rollbacks > 0 || s.m.trust.awaitsHandIn() != nil {
 		least = max(least, s.identity.history.tick(s.m.now)) // mail that the section has lost may yet return
 	}
-	first.SetRank(s.m.network, s.identity.Secret, max(above+step, least)|1)
-	s.identity.history.raise(first.Rank)
-	s.m.save(s.identity, s.messageKey(first.Number()), wire.Encode(first))
+	rank := max(ask.above+step, least) | 1
+	for i := range covered {
+		if message := &covered[i].Message; i == 0 || message.Rank < rank {
+			message.SetRank(s.m.network, s.identity.Secret, rank)
+			s.m.save(s.identity, s.messageKey(message.Number()), wire.Encode(message))
+		}
+	}
+	s.identity.history.raise(rank)
 }

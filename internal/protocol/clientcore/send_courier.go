@@ -73,7 +73,8 @@ type courier struct {
 	began           time.Time // its present wait, which any progress ends
 	askingHead      bool      // of its outbox, which may have been rolled back
 	place           place     // in the sender's window
-	since           time.Time // when its first message was submitted, while it is queueing
+	since           time.Time // orders it while it is queueing, or aside
+	scatters        bool      // it does not begin with the nearest members
 }
 
 // passing is a member that one stream passes over, and why.
@@ -367,7 +368,7 @@ func (k *courier) choose() {
 	}
 	k.m.section.pick(&k.scope, k.passes, func(nearest *member, err error) {
 		switch {
-		case err == nil && len(k.passed) >= nearCalls:
+		case err == nil && (len(k.passed) >= nearCalls || k.scatters):
 			k.setRoute(k.m.section.scattered(k.passes))
 		case err == nil:
 			k.setRoute(nearest)
@@ -605,6 +606,8 @@ func (k *courier) leave(r *route, err error) {
 	}
 	if k.paired = false; errors.Is(err, mail.ErrOverloaded) {
 		k.m.sender.resize(1)
+	} else if isOwnRefusal(err) {
+		k.m.sender.resize(k.m.sender.window + 1) // the section has dealt with it
 	}
 	// The last to be refused for overload keeps its place while it backs off, or all the others would ask in turn.
 	if !errors.Is(err, mail.ErrOverloaded) || k.m.sender.open > 1 {

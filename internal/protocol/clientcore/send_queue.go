@@ -2,11 +2,22 @@ package clientcore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/mail"
 )
 
-// maxOpen bounds the streams for which a client has calls that are not yet accepted.
-const maxOpen = 512
+const (
+	// maxOpen bounds the window. Streams that are aside count against it, beyond the first asideKept.
+	maxOpen = 512
+	// With asideKept streams aside, others may have to evict them.
+	asideKept = maxOpen / 2
+	// maxRetrying bounds the refused streams that are offered again at once.
+	maxRetrying = 32
+)
 
 // place is how a stream counts in the sender's window.
 type place uint8
@@ -14,7 +25,8 @@ type place uint8
 const (
 	outside place = iota
 	inside
-	aside // it waits for a reason of its own, and so counts only against maxOpen
+	aside    // it has been told to wait for a reason of its own, such as a destination that is down
+	retrying // its section has refused it for a reason of its own, such as a full mailbox
 )
 
 // sender is the sending policy. The rest of the machine calls only changed and stop.
@@ -23,21 +35,31 @@ const (
 // It has a window, as the section has. A waiting call costs the section little, but the calls must not multiply
 // with the client's backlog. So once it is told that the section is full, it lets one stream go at a time, oldest
 // first, and one more for each acceptance. Silence halves the window.
+//
+// No number of streams that are stuck for reasons of their own holds up the others. Refused ones take turns outside
+// the window. Those that are aside keep their calls open until there are too many, and then take turns too.
 type sender struct {
-	m       *Machine
-	window  int
-	open    int // streams inside the window
-	aside   int
-	waiting []*courier // oldest first
-	uplink  uplink
+	m        *Machine
+	window   int
+	open     int // streams inside the window
+	retrying int
+	aside    []*courier  // by how long they have been, the longest first
+	waiting  []*courier  // oldest first
+	refused  []*courier  // wait to be retried
+	evicted  []*courier  // have been aside, and wait for another turn
+	alarm    timer.Timer // for the next eviction
+	uplink   uplink
 }
 
 // changed is told whenever a stream's queue has grown or shrunk.
 func (p *sender) changed(s *Stream) {
+	if s.ordered && s.before == nil && !s.unranked {
+		s.checkRanks()
+	}
 	switch {
 	case s.before != nil:
 	case s.unranked:
-		s.askRank()
+		s.askRank(rankRequest{number: s.delivered.Number + 1})
 	case s.courier == nil && len(s.queue) > 0:
 		s.courier = &courier{Stream: s}
 	}
@@ -62,15 +84,49 @@ func (p *sender) stop(s *Stream) {
 	p.release(k)
 }
 
-// resize changes the window.
+// resize changes the window, and gives out the places that are free.
 func (p *sender) resize(window int) {
 	p.window = min(max(window, 1), maxOpen)
-	for len(p.waiting) > 0 && p.open < min(p.window, maxOpen-p.aside) {
-		k := p.waiting[0]
-		p.waiting[0], p.waiting = nil, p.waiting[1:]
-		k.place, p.open = inside, p.open+1
-		k.choose()
+	for len(p.waiting) > 0 && p.open < p.window && p.makeRoom(max(maxOpen-p.open, asideKept), answerTime) {
+		p.open++
+		admit(&p.waiting, inside)
 	}
+	for len(p.evicted) > 0 && p.open < p.window && p.makeRoom(asideKept, longestWait) {
+		p.open++
+		admit(&p.evicted, inside)
+	}
+	for len(p.refused) > 0 && p.retrying < min(p.window, maxRetrying) {
+		p.retrying++
+		admit(&p.refused, retrying)
+	}
+}
+
+// admit gives a place to the first of a queue.
+func admit(queue *[]*courier, to place) {
+	k := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	k.place = to
+	k.choose()
+}
+
+// makeRoom reports whether a further stream may go. While a limit of streams are aside, that takes the eviction of the
+// first of them, once it has had a turn of some length.
+func (p *sender) makeRoom(limit int, turn time.Duration) bool {
+	if len(p.aside) < limit {
+		return true
+	}
+	k := p.aside[0]
+	if p.m.now.Sub(k.since) < turn {
+		p.m.set(&p.alarm, nil, answerTime/4, func() { p.resize(p.window) })
+		return false
+	}
+	p.m.end(&k.scope)
+	p.m.timers.Stop(&k.alarm)
+	k.place = outside
+	// Its next turn begins with a member at random, in case the nearest have said to wait for no reason.
+	k.courier = &courier{Stream: k.Stream, state: queueing, scatters: true}
+	p.aside, p.evicted = slices.Delete(p.aside, 0, 1), append(p.evicted, k.courier)
+	return true
 }
 
 // enqueue has a courier choose a member once there is room. One that is owed a receipt needs none, since asking for that adds no mail.
@@ -80,28 +136,51 @@ func (p *sender) enqueue(k *courier) {
 		return
 	}
 	k.state, k.since = queueing, k.queue[0].since
-	place, _ := slices.BinarySearchFunc(p.waiting, k, func(other, k *courier) int { return cmp.Or(other.since.Compare(k.since), -1) })
-	p.waiting = slices.Insert(p.waiting, place, k)
+	if isOwnRefusal(k.trouble) {
+		k.since = p.m.now
+	}
+	if isOwnRefusal(k.refusal) {
+		p.refused = append(p.refused, k)
+	} else {
+		older := func(other, k *courier) int { return cmp.Or(other.since.Compare(k.since), -1) }
+		place, _ := slices.BinarySearchFunc(p.waiting, k, older)
+		p.waiting = slices.Insert(p.waiting, place, k)
+	}
 	p.resize(p.window)
+}
+
+// isOwnRefusal reports whether a refusal is of one stream, and says nothing of the others.
+func isOwnRefusal(err error) bool {
+	return errors.Is(err, mail.ErrMailboxFull) || errors.Is(err, mail.ErrWindowFull)
 }
 
 // setAside frees a courier's place in the window, and lets it go on without one.
 func (p *sender) setAside(k *courier) {
-	if k.place == inside {
-		k.place, p.open, p.aside = aside, p.open-1, p.aside+1
+	if k.place == inside || k.place == retrying {
+		p.vacate(k)
+		k.place, k.since, p.aside = aside, p.m.now, append(p.aside, k)
 		p.resize(p.window)
 	}
 }
 
 // release gives up a courier's place in the window, or in the queue for it.
 func (p *sender) release(k *courier) {
+	p.vacate(k)
+	p.resize(p.window)
+}
+
+func (p *sender) vacate(k *courier) {
+	same := func(other *courier) bool { return other == k }
 	switch {
 	case k.place == inside:
-		k.place, p.open = outside, p.open-1
+		p.open--
+	case k.place == retrying:
+		p.retrying--
 	case k.place == aside:
-		k.place, p.aside = outside, p.aside-1
+		p.aside = slices.DeleteFunc(p.aside, same)
 	case k.state == queueing:
-		k.state, p.waiting = acting, slices.DeleteFunc(p.waiting, func(other *courier) bool { return other == k })
+		k.state, p.waiting = acting, slices.DeleteFunc(p.waiting, same)
+		p.refused, p.evicted = slices.DeleteFunc(p.refused, same), slices.DeleteFunc(p.evicted, same)
 	}
-	p.resize(p.window)
+	k.place = outside
 }

@@ -272,8 +272,9 @@ func (s *Stream) record(v *verified) bool {
 		return false
 	}
 	s.reportGap(a.Gap)
-	s.drop(int(number - s.delivered.Number))
+	receipted := int(number - s.delivered.Number)
 	s.delivered, s.doubted, s.outlasted = a.Position, false, s.m.rollbacks
+	s.drop(receipted)
 	s.saveHead()
 	v.ahead.charge(&v.spent)
 	s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, nil})
@@ -306,7 +307,7 @@ func (s *Stream) drop(n int) {
 		s.bytes -= len(s.queue[i].Message.Payload)
 	}
 	clear(s.queue[:n])
-	s.queue, s.held = s.queue[n:], min(s.held, len(s.queue)-n)
+	s.queue, s.held, s.outranked = s.queue[n:], min(s.held, len(s.queue)-n), false
 	if len(s.queue) == 0 {
 		s.queue = nil // so that an idle stream holds no array
 	}

@@ -205,3 +205,28 @@ func TestAWordTellsOfTheMessageAfterTheNumberAskedAbout(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckOfARankTellsOnlyOfHigherOnesToItsRecipient(t *testing.T) {
+	t.Parallel()
+	for _, receipted := range []bool{true, false} {
+		w := newNetwork(t, 1).warm()
+		member, s, next := w.nodes[0], w.writer(0), w.writer(1).stream
+		if !receipted { // a member may not have heard of a receipt that the other client has
+			stop(w.nodes[seats:])
+		}
+		w.call(member, w.ranked(&s, 100))
+		w.run(5 * time.Second)
+		above := func(stream mail.Stream, floor uint64) uint64 {
+			request := w.marks(member, s.secret, call.Question{Streams: []mail.Stream{stream}, Floor: floor})
+			id := w.call(member, request)
+			w.run(time.Second)
+			word, _ := w.wordOf(member, id, request)
+			return word.Past.Top.Rank
+		}
+		elsewhere := next
+		elsewhere.Recipient[31]++
+		if got := [3]uint64{above(next, 99), above(next, 100), above(elsewhere, 99)}; got != [3]uint64{100} {
+			t.Errorf("with a receipt: %v. The member names the ranks %v", receipted, got)
+		}
+	}
+}

@@ -127,6 +127,9 @@ func (ps *Polls) word(q *call.Question, spans int) call.Word {
 		return word
 	case q.Box == mail.Inbox:
 		ps.markInboxes(q, &word)
+	case q.ChecksRank():
+		word.Past.Top = ps.topAbove(&q.Streams[0], q.Floor)
+		return word
 	case len(q.Streams) == 0:
 	case len(ps.Ledger.Totals.Pending(&q.Streams[0])) > spans:
 		return call.Word{}
@@ -165,6 +168,23 @@ func (ps *Polls) history(q *call.Question, limit int) *call.Sent {
 		top = mail.SignedRank{} // so that members agree while another client of the asker's is sending
 	}
 	return &call.Sent{Top: top, Awaited: awaited}
+}
+
+// topAbove returns a sender's highest rank to a stream's recipient, if that is above a floor. So members agree while
+// lower ranks spread. If too many of those streams await receipts, the highest rank to anyone stands in.
+func (ps *Polls) topAbove(s *mail.Stream, floor uint64) mail.SignedRank {
+	top, pending := ps.Ledger.Totals.Top(s.Sender), ps.Ledger.Totals.Pending(s)
+	if top.Rank > floor && len(pending) <= fewSpans {
+		top = ps.Ledger.Past(s).Top
+		for _, nonce := range pending {
+			other := mail.Stream{Sender: s.Sender, Recipient: s.Recipient, Nonce: nonce}
+			top = top.Join(ps.Ledger.Get(mail.Outbox, other).Top)
+		}
+	}
+	if top.Rank <= floor {
+		return mail.SignedRank{}
+	}
+	return top
 }
 
 // forgotten reports whether the section may have forgotten a stream that an asker has had receipts for, or is

@@ -54,6 +54,14 @@ func (t *Totals) Pending(s *mail.Stream) [][8]byte {
 	return nil
 }
 
+// Top returns a sender's highest rank.
+func (t *Totals) Top(key quorum.PublicKey) mail.SignedRank {
+	if from := t.senders[key]; from != nil {
+		return from.top
+	}
+	return mail.SignedRank{}
+}
+
 // Sent returns a sender's highest rank, and in order the recipients whose receipts it awaits, unless those are over a
 // limit.
 func (t *Totals) Sent(key quorum.PublicKey, limit int) (top mail.SignedRank, awaited []address.Address, ok bool) {

@@ -1,0 +1,41 @@
+// Checking a rank from the clock, before any node sees its message: docs/api.md, "Order".
+
+import type { Identity } from "./identity.js";
+import { onlyDevice, type Stream } from "./mail.js";
+import { canvass, type Tally } from "./marks.js";
+import { quorum } from "./quorum.js";
+import type { Section } from "./section.js";
+import type { Hex } from "./wire.js";
+
+/** How far a rank must be above a quorum's. That clears any step that a message which asks takes from those. */
+const margin = 8n;
+
+/**
+ * Counts the waiting messages, given by their positions' hashes, that a quorum lets go. If a member's highest rank is
+ * one of theirs, an earlier client has shown that message, and so has checked it. No signature is checked, since a liar
+ * could as well let all go, or keep silent. Silent members get a second question to decide.
+ */
+export function tallyCleared(roster: Hex[], floor: bigint, waiting: Hex[]): Tally<number> {
+  const clears = new Map<Hex, number>();
+  return (from, { past: { top } }) => {
+    const again = clears.has(from);
+    const count = !top || top.rank <= floor ? waiting.length : waiting.indexOf(top.hash) + 1;
+    clears.set(from, Math.max(clears.get(from) ?? 0, count));
+    const counts = [...clears.values()].sort((a, b) => b - a);
+    if (counts.filter((each) => each === 0).length > roster.length - quorum(roster)) return 0;
+    const cleared = counts[quorum(roster) - 1];
+    return cleared || again ? cleared : undefined;
+  };
+}
+
+/**
+ * Resolves with how many of a stream's waiting messages are ranked after all that had a receipt when they were sent.
+ * `rank` is that of the first, after which the others are read. `waiting` is called as the question leaves.
+ */
+export async function checkRank(section: Section, identity: Identity, stream: Stream, rank: bigint, waiting: () => Hex[]) {
+  const floor = rank > margin ? rank - margin : 1n;
+  const topic = { box: "outbox" as const, streams: [stream], floor, device: onlyDevice, acks: [] };
+  const cleared = await canvass(section, identity, topic, (roster) => tallyCleared(roster, floor, waiting()));
+  if (cleared === undefined) throw section.around.closed.reason;
+  return cleared;
+}
