@@ -127,8 +127,7 @@ func fullPipeForErrorsKeepsNoCommandFromEnding(l *live) {
 
 // A directory among the notes of wanted receipts stands for a disk that fails once the message has left.
 func sendDoesNotFailWhatItDelivered(l *live) {
-	obstacle := filepath.Join(l.stateOf("me", "send"), "receipts", "0.json")
-	l.check(os.MkdirAll(obstacle, 0o700))
+	obstacle := l.obstructReceipts()
 	code, said := l.attempt("invoice", nil, "send", "bob", "--receipt", "receipt.json")
 	l.check(os.Remove(obstacle))
 	if arrived := l.letters(); arrived != 1 || code != exitPending && code != exitSaved {
