@@ -104,9 +104,11 @@ describe("in Chromium, on 50 real nodes", () => {
       return [...(await store.load()).keys()];
     });
     assert.deepEqual(names, ["first", "second", "third"]);
+    await page.evaluate(() => (window.onlooker = lanternet.browserStore("closed")).load());
     await page.evaluate(() => store.delete("second"));
     const cleared = { origin: new URL(page.url()).origin, storageTypes: "indexeddb" };
     await (await page.context().newCDPSession(page)).send("Storage.clearDataForOrigin", cleared);
+    await page.evaluate(() => onlooker.load()); // as a tab does that is refused the lock, and so must restore nothing
     await page.evaluate(() => store.put("fourth", Uint8Array.of(4)));
     const found = await page.evaluate(async () => [...(await lanternet.browserStore("closed").load()).keys()]);
     assert.deepEqual(found, ["first", "fourth", "third"]);

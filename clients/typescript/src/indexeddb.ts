@@ -10,6 +10,7 @@ type Table = "records" | "bulk";
 export function browserStore(name: string): Store {
   let database: Promise<IDBDatabase> | undefined;
   let records = new Map<string, Uint8Array>();
+  let locked = false;
 
   /** A browser may close a connection at any time, or refuse one. So one that gives no transaction is replaced. */
   async function begin(table: Table, durability?: IDBTransactionDurability): Promise<IDBTransaction> {
@@ -41,17 +42,20 @@ export function browserStore(name: string): Store {
     async lock() {
       const unlock = await browserLock(name)();
       records.clear(); // another client may have changed them
+      locked = true;
       return async () => {
         await database?.then((opened) => opened.close(), () => {}); // whoever needed it has had that error
         database = undefined;
         records.clear();
+        locked = false;
         await unlock();
       };
     },
     async load() {
       const [keys, values] = await transact("records", (store) => [store.getAllKeys(), store.getAll()] as const);
-      records = new Map(keys.result.map((key, at) => [key as string, values.result[at]]));
-      return new Map(records);
+      const loaded = new Map<string, Uint8Array>(keys.result.map((key, at) => [key as string, values.result[at]]));
+      if (locked) records = new Map(loaded); // or they are another client's to change, and to write again
+      return loaded;
     },
     put: (key, value) => put("records", key, value, true).then(() => void records.set(key, value)),
     delete: (key) => remove("records", key).then(() => void records.delete(key)),

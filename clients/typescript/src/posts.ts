@@ -7,9 +7,12 @@ import { NotSavedError } from "./saved.js";
 import type { SavedFile } from "./savedfile.js";
 import type { Section } from "./section.js";
 import { Transfer } from "./transfer.js";
-import { encode, type Hex, must } from "./wire.js";
+import { decode, encode, type Hex, must } from "./wire.js";
 
-/** Hands letters to the outboxes, each recipient's in the order of the calls. A file holds up those after it. */
+/**
+ * Hands letters to the outboxes, each recipient's in the order of the calls. A file holds up those after it.
+ * It keeps copies of envelopes and options, since the caller may change its own.
+ */
 export class Posts {
   /** By recipient's key: what the next letter waits for. */
   private readonly busy = new Map<Hex, Promise<unknown>>();
@@ -47,13 +50,13 @@ export class Posts {
     });
   }
 
-  send(to: Hex, data: Uint8Array, options: SendOptions): Promise<Delivery> {
+  send(to: Hex, data: Uint8Array, { ...options }: SendOptions): Promise<Delivery> {
     return this.inTurn(to, () => this.outboxTo(to).send(to, data, options));
   }
 
-  post(to: Hex, envelope: Envelope, content: Blob, options: SendOptions): Promise<Delivery> {
+  post(to: Hex, given: Envelope, content: Blob, { ...options }: SendOptions): Promise<Delivery> {
     must(content.size <= maxFile, `content of ${content.size} bytes is over the limit of ${maxFile}`);
-    encode(Envelope, envelope); // which throws if it cannot be sent
+    const envelope = decode(Envelope, encode(Envelope, given)); // which throws if it cannot be sent
     const salt = newSalt();
     const seed = options.raw ? undefined : this.identity.postSeed(this.around.network.id, addressOf(to), salt);
     if (partsOf(envelope) > 1) {

@@ -101,6 +101,19 @@ describe("files and answers", { timeout: 300_000 }, () => {
     });
   }
 
+  test("a caller may reuse its dates and options at once", async (t) => {
+    const client = await open(t);
+    const [to, content, deadline] = [client.identity.toString(), randomBytes(130_000), new Date(4e12)];
+    const options = { raw: false };
+    const onSaved = () => deadline.setTime(5e12);
+    const sent = [client.post(to, content, { deadline, onSaved }), client.send(to, "secret", options)];
+    options.raw = true;
+    const [file, letter] = await Promise.all(sent);
+    assert.deepEqual(file!.envelope?.deadline, new Date(4e12));
+    assert.ok(letter!.opening.seed, "the letter is not encrypted");
+    assert.ok(content.equals((await drain(client))[0]!.data));
+  });
+
   test("content arrives unchanged or is refused whole", async (t) => {
     const client = await open(t);
     const [to, lookalike] = [client.identity.toString(), "\0lanternet/envelope\0\x01\0\0\0\0\0\0\x01\0\x01x"];

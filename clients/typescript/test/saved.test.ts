@@ -140,6 +140,24 @@ describe("saved letters", { timeout: 600_000 }, () => {
     });
   }
 
+  test("a file takes no place that a letter in doubt may have", async () => {
+    const [identity, records] = [new Identity(), new Map() as Records];
+    const put: Store["put"] = async (name, value) => {
+      records.set(name, value);
+      if (!name.startsWith("message-")) return;
+      void client.close();
+      fail();
+    };
+    const client = await open(identity, { ...storeOf(records), put });
+    await Promise.all([
+      assert.rejects(client.send(to, "doubtful"), /may or may not/),
+      assert.rejects(client.post(to, content), NotSavedError),
+    ]);
+    await client.close();
+    await finish(identity, records);
+    assert.deepEqual(await arrived(), ["doubtful", "last"]);
+  });
+
   /** Returns a store as it was when a letter and a file had been saved. The original sends so many bytes. */
   async function backedUp(identity: Identity, file: Buffer, bytes: number): Promise<Records> {
     const records: Records = new Map();
