@@ -1,14 +1,12 @@
 package client_test
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -110,20 +108,5 @@ func TestACopyThatNobodyCanTellSaysThatItsMessageMayHaveArrived(t *testing.T) {
 		}
 		w.delivered(w.send(copied, "3"), time.Minute)
 		w.expect(w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)), "1", "2", "3")
-	})
-}
-
-func TestALetterGetsItsReceiptThoughAFileHasFollowed(t *testing.T) {
-	inWorld(t, func(w *world) {
-		config, backup := client.Config{Secret: alice(), Dir: w.TempDir()}, w.TempDir()
-		c := w.open(config)
-		w.must(errors.Join(w.send(c, "1").Save(), os.CopyFS(backup, os.DirFS(config.Dir))))
-		file, err := c.Post(w.Context(), client.IdentityOf(bob()), mail.Envelope{}, bytes.NewReader(make([]byte, 9e6)))
-		w.must(err)
-		_, err = file.Delivered(w.within(time.Hour))
-		w.must(err)
-		config.Dir = backup
-		_, err = w.open(config).Pending()[0].Delivered(w.within(2 * time.Minute))
-		knownbug.Expect(w, "WA55", "already used", err)
 	})
 }

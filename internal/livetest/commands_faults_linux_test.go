@@ -91,7 +91,11 @@ func recvShowsAnEmptyMessage(l *live) {
 			l.lanternet(0, text, "send", "bob", flag)
 		}
 		l.lanternet(0, "", "trace", "bob")
-		if out, _ := l.lanternet(0, "", "recv", "bob", "--drain", "--json"); strings.Count(out, "\n") != 3 {
+		out, said := l.lanternet(0, "", "recv", "bob", "--drain", "--json")
+		if !strings.Contains(said, "passing over a probe") {
+			l.Errorf("recv has acknowledged a probe without a word: %s", said)
+		}
+		if strings.Count(out, "\n") != 3 {
 			l.Errorf("with %s three messages were delivered, and recv acknowledged all after printing:\n%s", flag, out)
 		}
 	}

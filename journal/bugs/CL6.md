@@ -14,4 +14,4 @@ State: fixed.
 
 **Cost.** Readers other than `recv` see that marker where they saw an empty message.
 
-**Attacked.** Only read, and no attack was run. A raw message that is exactly the probe's marker is still acknowledged unseen, but only its own sender can bring that about.
+**Attacked.** Only read, and no attack was run. A raw message that is exactly the probe's marker is taken for one, and `recv` says so.

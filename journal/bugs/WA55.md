@@ -6,8 +6,8 @@ State: open.
 
 **How it showed.** A directory was copied while a letter waited. That letter and one file of 9 MB were delivered. The restored copy got no receipt. Nothing was lost or repeated.
 
-**Cause.** A receipt reaches back 256 positions, and members keep as many hashes. Each part of a file takes one, so 8.2 MB use them all. It is [SR1](SR1.md)'s bound, which the limits had stated in messages.
+**Cause.** Members keep a stream's last 256 hashes. Each part of a file takes one, so 8.2 MB use them all. It is [SR1](SR1.md)'s bound, which the limits had stated in messages.
 
 **Fix.** None has been built. To keep the hashes of 256 files would take 17 MB for each stream. What is left to try is a stream of its own for each file, at the cost of a stream and a wait for the earlier receipts.
 
-**Test.** `TestALetterGetsItsReceiptThoughAFileHasFollowed`, in `client`, is expected to fail.
+**Test.** `TestOpenBugs/WA55` is expected to fail. `make open-bugs ONLY=WA55` runs [its script](../../internal/livetest/openbugs/scripts/wa55.py).
