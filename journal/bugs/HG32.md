@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** The member that would be one too many waits for an eviction or a return, and at most five minutes.
 
 **Tries that failed.** Counting only those who had said that they stay. A node then went before the third answer had come.
+
+**Attacked.** An independent test cut a waiting member off for 3 s. It took its section for stopped, and went. A member that has answered now counts as gone only after a minute (`TestAMemberThatIsNeededWaitsThroughAnOutage`). A node that is cut off at the moment of its SIGTERM still goes after 2 s.

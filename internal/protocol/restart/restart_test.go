@@ -62,3 +62,20 @@ func TestAMemberThatIsUnsureOfItsDiskSaysSoAndNeedsNoTurn(t *testing.T) {
 		t.Error("the member waits for a turn")
 	}
 }
+
+func TestAMemberThatIsNeededWaitsThroughAnOutage(t *testing.T) {
+	n := atlastest.Nodes(t, 0, 5)[0]
+	turns, silence := restart.New(n.Env, n.Atlas), chain.DefaultParams().Silence
+	turns.Queue(true)
+	for _, member := range n.Atlas.Own().Roster[1:4] {
+		turns.Stopping(member, &peer.Stopping{State: peer.Staying}, true)
+	}
+	n.Run(t, silence)
+	if turns.MayStop() {
+		t.Error("the member took a short outage for its section's end")
+	}
+	n.Run(t, 2*silence)
+	if !turns.MayStop() {
+		t.Error("the member still waits for a section that has gone")
+	}
+}

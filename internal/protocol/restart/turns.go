@@ -124,7 +124,7 @@ func (t *Turns) weigh() {
 	case silent <= roster.Spare() && !needed:
 		t.goNow()
 	case t.env.Now.Sub(t.queued) < answerWithin: // Answers may be on their way.
-	case silent > third: // The section has stopped already, or this node is cut off.
+	case silent-t.interrupted(roster) > third: // The section has stopped already, or this node is cut off.
 		t.goNow()
 	case t.env.Now.Sub(t.queued) < 2*t.env.Net.Params.Silence:
 		// The silent get time to be evicted. That takes a quorum whose members have each stayed up for the silence.
@@ -151,4 +151,18 @@ func (t *Turns) count(roster quorum.Roster) (silent, ahead, staying int) {
 		}
 	}
 	return silent, ahead, staying
+}
+
+// interrupted counts the silent members that have answered since the node queued, and may only have a short outage.
+func (t *Turns) interrupted(roster quorum.Roster) (count int) {
+	for _, member := range roster {
+		last := t.words[member]
+		if last.state == peer.Going || last.at.Before(t.queued) {
+			continue
+		}
+		if age := t.env.Now.Sub(last.at); age > answerWithin && age < 2*t.env.Net.Params.Silence {
+			count++
+		}
+	}
+	return count
 }
