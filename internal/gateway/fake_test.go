@@ -23,6 +23,7 @@ type fakeMailbox struct {
 	mu      sync.Mutex
 	rand    *rand.Rand
 	limit   int
+	closed  bool            // to every sender, as when the section's disks are full
 	letters []client.Letter // that are not acknowledged
 	heads   map[mail.Stream]uint64
 	acked   map[mail.Stream]uint64
@@ -241,7 +242,7 @@ func (w *fakeWriter) offer(p *fakePosting, payload []byte) bool {
 	for _, size := range b.sizes {
 		total, senders = total+size, senders+min(size, 1)
 	}
-	if p.refused = total >= b.limit && b.sizes[from] >= b.limit/senders; p.refused {
+	if p.refused = b.closed || total >= b.limit && b.sizes[from] >= b.limit/senders; p.refused {
 		return false
 	}
 	p.delivery.Message = mail.Message{Stream: w.stream, After: mail.Position{Number: w.sent}, Payload: payload}

@@ -120,6 +120,20 @@ func TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts(t *testing.T) {
 	}
 }
 
+// Each writer that is refused goes on offering its pages, which a section without room must be spared.
+func TestASectionThatRefusesEverySenderGetsNoCrowdOfSpares(t *testing.T) {
+	withUser(t, 1<<20, func(u *user) {
+		u.use(randomKeys(2 * deletionBatch)...)
+		u.locked(func() { u.closed = true })
+		u.forget(len(u.live))
+		u.locked(func() { u.closed = false })
+		u.isWhole()
+		if u.senders() > mainWriters+1 {
+			t.Errorf("%d writers have offered the deletions", u.senders())
+		}
+	})
+}
+
 // A rival has opened a term, and may yet make it whole without the claim that came after its reading.
 func TestAReadingGrantsOnlyClaimsThatEveryLaterTermHasSeen(t *testing.T) {
 	withUser(t, 1<<20, func(u *user) {

@@ -31,8 +31,21 @@ func (m *logMailbox) freeWriter() (int, error) {
 		if !m.refused[writer].Load() {
 			return writer, nil
 		}
+		if writer > 0 && !m.hasWritten(writer) {
+			break // It is refused with its share unused, so the section has no room for the next either.
+		}
 	}
 	return 0, errLogFull
+}
+
+func (m *logMailbox) hasWritten(writer int) bool {
+	sender := m.writers[writer].Identity()
+	for stream := range m.heads {
+		if client.Identity(stream.Sender) == sender {
+			return true
+		}
+	}
+	return false
 }
 
 // mayOpenTerm reports whether the next writer is to restate the claims. They must fit in one writer's share, so

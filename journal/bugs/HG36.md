@@ -10,7 +10,7 @@ State: fixed.
 
 Two more causes came out. After a restart no claim was granted without a new term, for which there might be no room. And a claim that was deleted without a receipt still counted as live, which put cleaning off.
 
-**Fix.** When both writers are refused, spare ones write the receipts and the deletions, and clean. Each gets its own share of the mailbox. A spare opens a term only if the claims fit in that share.
+**Fix.** When both writers are refused, spare ones write the receipts and the deletions, and clean. Each gets its own share of the mailbox. A spare opens a term only if the claims fit in that share. No spare follows a writer that is refused with its share unused, since then the section's disks are full.
 A claim that is in the log can now be granted by a reading alone. For that, a term's opening says how far its writer knew the last whole term, since an unfinished term may yet void whatever came later.
 Deleted claims no longer count, and a refused page that arrives late wakes the cleaning.
 
