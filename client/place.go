@@ -79,6 +79,10 @@ const relistPause = time.Second
 // disks are full gives none until readers have emptied it.
 const ownRuleWait = 10 * time.Second
 
+// laggingTries is how often members may refuse a first reader, while nobody is listed, before it stops. Each of them
+// may still have the rule of a rival that has withdrawn.
+const laggingTries = 5
+
 // overfullTries is how often a reader fetches a list that is too long before it stops. A list is so for a moment while
 // a device of a full one is replaced, or while too many are added at once.
 const overfullTries = 20
@@ -154,7 +158,7 @@ func (c enroller) placeOnce() (mail.DeviceList, error) {
 func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 	key, given := c.device.key, c.config.Device
 	own := mail.DeviceRule{Kind: mail.DeviceListed, Key: key, Number: given.Number, Of: given.Of, Name: c.config.DeviceName}
-	for ; ; wait = rand.N(relistPause) {
+	for refusals := 0; ; wait = rand.N(relistPause) {
 		if pause(c.ctx, wait); c.ctx.Err() != nil {
 			return mail.DeviceList{}, context.Cause(c.ctx)
 		}
@@ -172,7 +176,12 @@ func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 		}
 		c.driver.step(clientcore.Enrolling{Identity: &c.identity})
 		if err := c.checkFirst(rules, own, false); err != nil {
-			return list, err
+			refusals++
+			if !errors.Is(err, ErrUnlisted) || refusals == laggingTries {
+				return list, err
+			}
+			pause(c.ctx, relistPause)
+			continue
 		}
 		c.offer(own)
 		if rules, err = c.deviceRules(c.ctx); err != nil {

@@ -145,7 +145,7 @@ export interface Standing {
   readonly goesByList: boolean;
   /** True once a quorum has confirmed its place. */
   readonly listed: boolean;
-  /** True once a quorum has given the list, and the reader has begun to add itself. */
+  /** True once a quorum has given the list, and the reader has begun to add itself, until it is refused. */
   readonly enrolling?: boolean;
   /** The device for which members are to leave mail out. To read, the saved one will do. */
   readonly latest: Device;
@@ -173,6 +173,12 @@ const relistPause = 1_000;
  * one is replaced, or while too many are added at once.
  */
 const overfullTries = 20;
+
+/**
+ * How often members may refuse a first reader, while nobody is listed, before it stops. Each of them may still have the
+ * rule of a rival that has withdrawn.
+ */
+const laggingTries = 5;
 
 const namesAnotherList = (error: unknown) => error instanceof RefusedError && error.reason === "devices";
 
@@ -263,6 +269,7 @@ export class Listed implements Standing {
     } catch (error) {
       const { refusal } = this;
       [this.latest, this.listed, this.placing, this.refusal] = [onlyDevice, false, undefined, new AbortController()];
+      this.enrolling = false; // or the reading that ends here would have it list itself again
       refusal.abort(error);
       throw error;
     }
@@ -277,7 +284,7 @@ export class Listed implements Standing {
     const { devices, own } = this;
     const { closed, onTrouble } = this.section.around;
     const admits = (list: DeviceList) => isOpen(list) || find(list, placeKey(own.number));
-    for (;;) {
+    for (let refusals = 0; ; ) {
       const rules = await devices.rules();
       const before = devices.listOf(rules);
       if (find(before, own.key)) {
@@ -286,7 +293,14 @@ export class Listed implements Standing {
       }
       if (!admits(before)) throw new UnlistedError(own.key, before.devices);
       this.enrolling = true;
-      await this.checkFirst(before, false);
+      try {
+        await this.checkFirst(before, false);
+      } catch (error) {
+        refusals++;
+        if (!(error instanceof UnlistedError) || refusals === laggingTries) throw error;
+        await sleep(relistPause * (1 + Math.random()), closed);
+        continue;
+      }
       const wait = new Deadline(ownRuleWait, closed);
       this.offer ??= devices.write(own).catch((error) => closed.aborted || onTrouble(error)).finally(() => (this.offer = undefined));
       await Promise.race([this.offer, wait.ended()]);

@@ -50,7 +50,7 @@ function phoneIn(t: TestContext, records: Map<string, Uint8Array>, rules: Device
   } as unknown as Section;
   const mailbox = { deviceRules: async () => [...rules] } as unknown as Mailbox;
   const standing = new Listed(section, bob, new Devices(section.around, mailbox, () => new Promise(() => {})), phone, records);
-  return { standing, inbox: new Inbox(section, bob, records, false, standing) };
+  return { standing, mailbox, inbox: new Inbox(section, bob, records, false, standing) };
 }
 
 /** Gives what a promise has come to within so many seconds. */
@@ -123,4 +123,25 @@ test("a message is ranked above any stream that may be forgotten", () => {
     assert.ok(!forgettable(network, "d000000200000000", lastWritten + 8 * lifetime));
     assert.ok(new History(zeros, zeros, rankLeeway(network)).follow(0n) > 1024n * BigInt(lastWritten + lifetime));
   }
+});
+
+test("a first reader outlasts members that still have a rival's withdrawn rule", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let lagging = true;
+  setTimeout(() => (lagging = false), 3_000);
+  const { standing } = phoneIn(t, unflushed(0), [], () => refusing(lagging));
+  await outcome(t, 30, standing.signing());
+  assert.ok(standing.listed);
+});
+
+test("a reader that has lost a race, and has said so, does not list itself afterwards", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  // The laptop's rule comes with the phone's, and is withdrawn just after the phone has seen it again.
+  const listings = [[], [phone, laptop], [laptop]];
+  t.mock.method(Devices.prototype, "write", async () => {});
+  const { standing, inbox, mailbox } = phoneIn(t, unflushed(0), [], () => ({}));
+  Object.assign(mailbox, { deviceRules: async () => listings.shift() ?? [], dropDeviceRules: async () => {} });
+  assert.ok((await outcome(t, 30, inbox.receive({ untilEmpty: true }).next())) instanceof UnlistedError);
+  await outcome(t, 30, new Promise(() => {}));
+  assert.equal(standing.listed, false);
 });
