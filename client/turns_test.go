@@ -201,3 +201,19 @@ func TestTwoClientsThatGoOnSendingAreReadInOrder(t *testing.T) {
 		})
 	})
 }
+
+// Every message waits for a question about its rank, so members that leave those unanswered must not hold it up.
+func TestAThirdThatAnswersNoQuestionHoldsUpNoMessage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		members := w.members(alice())
+		liars := members[:(len(members)-1)/3] // the nearest
+		c := w.post("0")
+		for _, n := range liars {
+			w.do(func() { n.conduct = answering[call.Marks](nil) })
+		}
+		for _, text := range []string{"1", "2"} {
+			w.delivered(w.send(c, text), 30*time.Second)
+		}
+		w.mailboxHas("0", "1", "2")
+	})
+}

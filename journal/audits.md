@@ -536,6 +536,25 @@ The old and new rules and planted violations were compared by reading. The port 
 | The planted bug of a head without a certificate names a test in `repair` (ee4f337f). | That test catches it, and so does `TestHearsayTakesThePlaceOfNoMailThatAMemberHasWitnessed`. `TestAHandoverInTheMidstOfADenialEnds` passes with it, so **that test no longer shows [DB1](bugs/DB1.md)**. |
 | `make overload` demands that a tenth of the burst was refused or told to wait, where it demanded one refusal. | By reading, yes for the promises: the limits on loss, memory, the deadline and recovery stand, and no promise demands a refusal. But the count includes waits for other reasons than a full section, and the run no longer shows that a refused client recovers. |
 
+### From baa1d0bb to 06c3c889
+
+Every hunk that removed a line of a test, a script or the lab was read by someone who wrote none, but for those of 3a7bcba9, 6d922e8b and 89fafc6c. The planted bugs were not run.
+
+| Change | Is it as strict? |
+|---|---|
+| [RV3](bugs/RV3.md)'s two tests demand that a rival is read, where they forbade its receipt (ef109e11, which is older). | Yes for the promises: the rival is another message, and what has a receipt must be read once. The model still forbids the receipt where no disk is lost. **Only drains were tested,** though a running reader names its cursor by number. `TestARunningReaderIsGivenTheRivalsOfWhatItHasRead` now has that. |
+| The scripts of HG37, LO25, WA27, WA42, WA44 and WA45 became tests of the clients and the gateway (67a26476, ee96e956). | Each has a named successor, whose body was not compared. **CI no longer runs these cases on real processes.** |
+| Other expected failures must now pass. Those of WA43 and KN5 moved to what is left, and WA55's to a script. | Yes. The old cases of WA43 and KN5 are ordinary checks, and several scripts demand more. |
+| HG5's script stops filling the disks once one is full and its sender crawls (2d059a66). | Yes for the demand. Such a run may have one full disk, where it had at least two. |
+| An anchor need not follow a distant link on sight, and stale anchors are sent no announcements (562d8337). | Yes, and stricter: it must refuse that link, still keep track without trails, and withstand seven attacks in place of one. |
+| An order counts for four lifetimes, and not two (bcab8321). | Yes. Both edges are pinned, and [HG3](bugs/HG3.md) has the cost. |
+| Two cases of the manual's rescue may take five runs, and not four (0dd6a863). | **No.** The limit followed the product. Four would need the signatures that [RS2](bugs/RS2.md) forbids, and HG3 has the cost. It stays. |
+| The gateway's model has cramped histories, and its test of a backlog moved (5c0bdd52). | Yes. The old histories are unchanged, and the expected failure must now pass. |
+| Four tests of the client allow further round trips, and a message may take 100.1 frames, and not 53.3 (1d436b53). | **No,** in cost alone, which [is recorded](rank-checks.md). |
+| A message need no longer be delivered while all members leave questions unanswered (1d436b53). | **No,** as the fix of KN6 requires. `TestAThirdThatAnswersNoQuestionHoldsUpNoMessage` now demands it for the nearest third. |
+| Three planted bugs of a client's first guess at a rank went, and one of the check came (1d436b53). | Yes for order, which now rests on the check. A bad guess costs only time. |
+| Other planted bugs, fakes and helpers follow the code. | Yes. No assertion went. |
+
 ### The first review's proofs
 
 Of the 26 proofs that were run again on bfa52d6, 24 fail there. The storm's only prints its 783 handovers, and that of the tree's cache passed, at the edge of its limit.

@@ -6,7 +6,6 @@ Five independent tests tried to break the fixes on real processes, and read each
 
 | Commit | Test | What it no longer checks |
 |---|---|---|
-| ef109e11 | The two former expected failures of [RV3](bugs/RV3.md) | That the rival gets no receipt. They demand that it is read. |
 | e3f99774 | The stored receipt of aae01a19 | It is unstamped, and now verifies only after `stamp`: see [HO1](bugs/HO1.md). |
 
 ## Failures without a known cause
@@ -21,7 +20,6 @@ The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN
 ## Leads
 
 - In 1 of 4 runs of the case of [LO64](bugs/LO64.md), the mailbox did not list a returned holder's mail within 180 s.
-- TypeScript's "of first readers that race" once refused all three, under load. By reading, readers whose rules have no receipts after 10 s can divide the members' grants, so that none has a quorum.
 - A holder that returns stays evicted once the section has forgotten its stream (3 of 3 runs, no control).
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
 

@@ -90,9 +90,14 @@ func gatewayOutgrowsItsMailbox(l *live) {
 			}
 		}
 	})
-	for g.outcome("after", bob, "after").State == "refused" { // the section tells of room within seconds
+	// The log has no room at once (HG65), but must have it soon.
+	for end := time.Now().Add(time.Minute); g.outcome("after", bob, "after").State == "refused"; {
+		if time.Now().After(end) {
+			l.Fatal("a new key is refused a minute after the deletions")
+		}
 		time.Sleep(100 * time.Millisecond)
 	}
+	g.answers(http.StatusOK, http.MethodPost, "after", bob)
 
 	g.restart(false, restore)
 	g.answers(http.StatusUnprocessableEntity, http.MethodPost, "on-disk", bob)

@@ -33,8 +33,8 @@ func init() {
 }`
 )
 
-// buildLater builds the program as it might be one release ahead.
-func (l *live) buildLater() (program string) {
+// buildLater builds the program as it might be in a later release, with some wire format.
+func (l *live) buildLater(wireVersion int) (program string) {
 	dir, replace := l.TempDir(), map[string]string{}
 	overlay := func(path, source string) {
 		path, err := filepath.Abs(path)
@@ -46,7 +46,7 @@ func (l *live) buildLater() (program string) {
 		l.check(err)
 		overlay(path, regexp.MustCompile(`const Version = \d+`).ReplaceAllString(string(source), fmt.Sprint("const Version = ", version)))
 	}
-	raise("../wire/wire.go", wire.Version+1)
+	raise("../wire/wire.go", wireVersion)
 	raise("../daemon/store/migrate.go", store.Version+1)
 	overlay("../protocol/term/later.go", laterTerm)
 	overlay("../daemon/store/later.go", laterStore)
@@ -65,18 +65,27 @@ func (l *live) install(program, as string) {
 	l.check(errors.Join(os.Link(program, as+".new"), os.Rename(as+".new", as)))
 }
 
-// upgradeAll kills all nodes, and demands that each comes back to its place with a wire format.
-func (l *live) upgradeAll(version int) {
+// rejectedNothing returns a node's status, and demands that the node has rejected nothing since it started.
+func (l *live) rejectedNothing(n localnet.Node) call.Status {
+	status := l.awaitStatus(n.API, "answered", func(call.Status) bool { return true })
+	if status.Counters.Rejected > 0 {
+		l.Errorf("node %d has rejected %d things", n.ID, status.Counters.Rejected)
+	}
+	return status
+}
+
+// upgrade kills some nodes at once, and demands that each comes back to its place with a wire format.
+func (l *live) upgrade(version int, nodes ...localnet.Node) {
 	var before []call.Status
-	for _, n := range l.net.Nodes() {
-		before = append(before, l.awaitStatus(n.API, "answered", func(call.Status) bool { return true }))
+	for _, n := range nodes {
+		before = append(before, l.rejectedNothing(n))
 	}
 	for _, step := range []func(int) error{l.net.Kill, l.net.Restart} {
-		for _, n := range l.net.Nodes() {
+		for _, n := range nodes {
 			l.check(step(n.ID))
 		}
 	}
-	for i, n := range l.net.Nodes() {
+	for i, n := range nodes {
 		after := l.awaitStatus(n.API, "came back", func(s call.Status) bool { return s.Ready() && s.Down == 0 })
 		if after.Wire != version || after.Node != before[i].Node {
 			l.Errorf("node %d has gone from %v to %v, with wire format %d", n.ID, before[i].Node, after.Node, after.Wire)
@@ -90,7 +99,7 @@ func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
 		t.Skip("it needs several loopback addresses")
 	}
 	l := ownNetwork(t)
-	second, founding := l.buildLater(), l.net.NetworkFile()
+	second, third, founding := l.buildLater(wire.Version), l.buildLater(wire.Version+1), l.net.NetworkFile()
 	l.install(filepath.Join(l.bin, "lanternet"), "first")
 	refuses := func(program, dir, want string) {
 		output, _ := l.command(program, "node", "--dir", dir, "--network", founding, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--admin", "off").CombinedOutput()
@@ -98,9 +107,17 @@ func TestTheNetworkIsUpgradedUnderLoad(t *testing.T) {
 	}
 	end := l.load()
 
+	// Within a wire format nodes upgrade one by one. For a new format they upgrade together.
 	l.install(second, "lanternet")
-	l.upgradeAll(wire.Version + 1)
+	for _, n := range l.net.Nodes() {
+		l.upgrade(wire.Version, n)
+	}
+	l.install(third, "lanternet")
+	l.upgrade(wire.Version+1, l.net.Nodes()...)
 	end()
+	for _, n := range l.net.Nodes() {
+		l.rejectedNothing(n)
+	}
 
 	// The first release can now neither reach a node nor open its store, and says why.
 	output, _ := l.command("first", "doctor", "--dir", "late", "--network", founding).CombinedOutput()

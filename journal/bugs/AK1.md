@@ -12,7 +12,7 @@ Its drain ended as complete and empty. Once 2/2 had read, the other two letters 
 **Fix.** An acknowledgement makes that stream's notes under lower counts void. A note may be lost at any time, so that is always safe: the device is served the mail again, and acknowledges it again.
 The notes are kept in the order in which they came, which tells the void ones. A member takes such a one again from a client, and not from another member. The clients have not changed.
 
-**Test.** `TestARenumberedDeviceInheritsNoAcknowledgement` and `TestDroppingMailRevivesNoFormerAcknowledgement` in `internal/protocol/core`, and three planted bugs.
+**Test.** `TestADeviceInheritsNoAcknowledgement` and `TestAnAcknowledgementThatWasVoidStaysSo` in `internal/protocol/core`, and three planted bugs.
 
 **Cost.** While one device has been told of a higher count and another has not, the second may download the waiting mail again. After the count has fallen, an acknowledgement that goes no further than a void one counts only at the members that a device gives it to, as a flush does to all. The others serve that mail once more.
 

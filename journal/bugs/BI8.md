@@ -10,6 +10,6 @@ State: fixed. It was left by BI4. [GA1](GA1.md) is what remains.
 
 **Fix.** Posts and deletions have stamps, which are the time, but never before a stamp that the gateway has seen. A post that is older than its key's deletion is not sent. It is `unknown`, since its caller may have meant another message, and a further POST sends anew.
 
-**Test.** `TestApplications/a_gateway_that_is_restored_late_repeats_nothing`, in `internal/livetest`, and `TestAPostFromBeforeADeletionIsNotSent`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestApplications/a_gateway_that_is_restored_late_repeats_nothing` and `TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne` demand the outcome.
 
 **Cost.** Clocks now matter to a copy that takes a post before it has read of the key's deletion. If its clock is so far behind that the post seems the older, it answers 202 and then 410, and sends nothing until the key is posted again.

@@ -19,7 +19,7 @@ State: fixed. The workloads that showed it had another cause too: [RC5](RC5.md).
 | Every member that a client had called offered its message. | One early turn in a timeout, and four more for each that was needed. | `…DoNotAllOfferEveryMessage…`, and `…SitsOnAcceptedMail…` for the other side |
 | Each turn offered 256 outboxes that were only late. | It begins with 8. | `…OnlyAFewOutboxesInItsTurn`: 40 of 40 |
 | A coordinator offered at every timeout. | It backs off, to four timeouts. | `…OffersEverMoreRarely`: 19 offers in 20 timeouts |
-| A handover timed its leader by a follower's lag. | Its steps have up to 4.6 s more, and its leader repeats itself less often. | `TestAHandoverEndsThough…`: 147 s, and now 21; `TestAHandoversLeaderAsks…`: 41 questions in 20 s |
+| A handover timed its leader by a follower's lag. | Its steps have up to 4.6 s more, and its leader repeats itself less often. | `TestAHandoverEndsThoughItsLeadersAreFarBehindOnFullMachines`: 147 s, and now 21; `TestAHandoversLeaderAsksLessOftenOnFullMachines`: 41 questions in 20 s |
 
 **Test.** Those of the table, in `internal/protocol/core/collapse_test.go`. `make collapse` has the workloads.
 

@@ -13,7 +13,7 @@ Messages that are not certified still reach more than a third at the usual pace,
 
 The same clients now make about 1,200 calls a second, and the simulated backlog drains on 0.15 of a core.
 
-**Test.** `internal/protocol/clientcore/rest_test.go`, `TestAMemberAsksForRestOnlyWhileItsMachineIsFull`, and "a full section is left alone" in TypeScript.
+**Test.** `internal/protocol/clientcore/rest_test.go`, `TestABusySectionTellsEachCallOnce`, and "a full section is left alone" in TypeScript.
 
 **Cost.** A ping's answer has a new field, and a Go client makes one or two more pings in 45 s. While a section's machines are full, a client can take up to the rest to notice a member that has lost power or keeps mail back, and about a ninth of it after they have recovered.
 Some load keeps a fixed pace: a quiet connection's ping every 30 s, and a TypeScript reader's visit to another member as often.

@@ -10,6 +10,6 @@ State: fixed. It was left by K11.
 
 **Fix.** Both look, so the caller gets 404, and posts again.
 
-**Test.** `TestNoOutcomeIsToldOfAUseThatWasDeleted`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestApplications/a_restored_gateway_repeats_no_deleted_key` demand the outcome.
 
 **Cost.** None.

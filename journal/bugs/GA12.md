@@ -13,7 +13,7 @@ By reading, the tester also found that a letter which was read before its receip
 Two more hazards of a second writer are closed with it. A deletion stays while a later letter has the use that it ended, and a drain that has missed letters is followed by another.
 A letter that has waited 10 s has the reserve give way even without a refusal, since it may be behind one of a stopped copy that has no room.
 
-**Test.** `TestTwoCopiesKeepTheSameLetter`, `TestALetterThatIsReadBeforeItsReceiptIsKept` and `TestADeletionOutlastsALateCopyOfItsKey`, in `internal/gateway`. The further drain has `TestADrainThatHasMissedLettersIsFollowedByAnother`, and that wait `TestALetterThatOnlyWaitsHasTheReserveGiveWay`. Two busy writers of one log are in `TestApplications/two_gateways_share_their_keys`, in `internal/livetest`.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestCopiesAgreeOnOneMessageForEachKey` and `TestApplications/two_gateways_share_their_keys` demand the outcome.
 
 **Cost.** About twelve bytes in each letter of the log, and one more drain at most starts.
 

@@ -10,6 +10,6 @@ State: fixed. It was left by [GA7](GA7.md).
 
 **Fix.** A post takes a stamp as it comes. If it met its own message, and the key's deletion is later than that stamp, it gets 410 and sends nothing.
 
-**Test.** `TestARepeatIsNotSentIfItsKeyIsDeletedDuringItsReading`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne` demand the outcome.
 
 **Cost.** If another copy made the deletion, the two clocks decide, as in [GA1](GA1.md).

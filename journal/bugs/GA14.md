@@ -10,6 +10,6 @@ State: fixed. It was left by [BI7](BI7.md).
 
 **Fix.** It waits until the log has been read. That leaves nothing that depends on the first reading since the start.
 
-**Test.** `TestNoPostIsCalledAMistakeBeforeTheLogIsRead`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestApplications/a_gateway_with_an_old_memory_knows_of_deletions` demand the outcome.
 
 **Cost.** In an outage a real mistake gets no answer, where it got 422.

@@ -12,7 +12,7 @@ And each knew only of its own refusals, and forgot those when the other moved th
 **Fix.** A gateway reads after each step of a rewrite, and leaves out what another has written. It stands back for one whose stream has a lower nonce, until that has written nothing anew for 15 s. A step takes at most an eighth of the slack, or one page.
 It asks what is acknowledged before it believes that the mailbox holds more than it knew. A rewrite that leaves no reserve counts as a refusal, and a refusal outlasts a reading from the start.
 
-**Test.** `TestTwoCopiesDoNotSpendOneReserveTwice`, `TestALogThatIsNeverRefusedStopsTakingKeys` and `TestARefusalOutlastsAnotherCopysRewrite`, in `internal/gateway`. They run against a mailbox in memory, where the old code stalls. `TestALogThatHasRoomKeepsItsDeletions` shows that no refusal is made up.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestRoom` and `TestApplications/two_gateways_share_their_keys` demand the outcome.
 On real processes the old code stalled again at 1,211 keys. The new gave 429 in each of four rounds, went on deleting, and forgot no key.
 
 **Cost.** One drain for each step of a rewrite, and one question to the section for each 16 KiB by which the log passes its largest size. Calls to the gateway that stands back wait for the other's rewrite, and up to 15 s more.

@@ -11,6 +11,6 @@ State: fixed. It came with the fix of [BI5](BI5.md).
 **Fix.** A request submits once. Since [BI7](BI7.md) the log judges every post, so the retry is not needed. One whose key is deleted while it waits gets 410.
 Its stamp is taken before it waits for its recipient's turn, and a repeat that the log has confirmed stays one, so a deletion cannot overtake it there either.
 
-**Test.** `TestAPostIsNotSentAgainIfItsKeyIsDeletedWhileItWaits` and `TestARepeatIsNotSentIfItsKeyIsDeletedBeforeItsTurn`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne` demand the outcome.
 
 **Cost.** A caller whose key another thread deletes is told `unknown` of a message that was delivered. A request that reaches the gateway only after the deletion is still a new use, as it must be.

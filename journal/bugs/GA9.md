@@ -10,6 +10,6 @@ State: fixed. It was left by [BI8](BI8.md).
 
 **Fix.** An entry keeps the stamp of its key's last deletion, and a post from before that contests nothing.
 
-**Test.** `TestANewUseKeepsWhatTheDeletionSaid`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestApplications/a_restored_gateway_repeats_no_deleted_key` demand the outcome.
 
 **Cost.** Up to nine bytes for each key in the log. If the deletion had left the log before the key was used again, a GET still gives 422, and a POST the truth.

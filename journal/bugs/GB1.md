@@ -10,6 +10,6 @@ State: fixed. It came with the fix of [KL1](KL1.md).
 
 **Fix.** While an entry is kept only by a letter of an earlier epoch, no letter of a later one is spare. A rewrite takes such entries first. [GB3](GB3.md) has since narrowed that to the letters that would keep its key.
 
-**Test.** `TestALetterThatMayBecomeVoidMakesNoneSpare`, in `internal/gateway`.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestCopiesAgreeOnOneMessageForEachKey` and `TestATermCountsOnlyOnceItIsWhole` demand the outcome.
 
 **Cost.** Eight bytes of memory for each entry and letter.

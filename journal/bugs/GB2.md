@@ -12,7 +12,7 @@ The code before GA15's fix stalled too, but in one run of five. It had taken mor
 **Fix.** The reserve is the oldest letters of each stream, and they are acknowledged in their streams. Two kinds of letter still go only with all that were read before them: one with an old deletion whose key is in a letter that is not void, and one that came after its epoch had ended.
 It should also free a mailbox that was stuck in this way, since its test starts from one.
 
-**Test.** `TestAReserveIsFoundInAnyOrderOfReading`, in `internal/gateway`, whose mailbox in memory now can be read a stream at a time. `TestADeletionStaysWhileAnotherStreamHasItsKey`, `TestALateLetterStaysUntilItsKeysAreWrittenAnew` and `TestASpareLetterTakesNoneOfAnotherStreamWithIt` guard the keys.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestRoom` and `TestCopiesAgreeOnOneMessageForEachKey` demand the outcome.
 On real processes the old code stalled again twice in two runs, and the new answered within 10 s.
 
 **Cost.** Sixteen bytes of memory for each entry, and a set of the needed letters each time that the reserve is counted.

@@ -10,7 +10,7 @@ State: fixed. It came with the fix of [GB1](GB1.md).
 
 **Fix.** Only those letters of later epochs stay that would keep that entry's key if its own letter became void. The horizon's letter may become void too, so it lets no deletion of a later epoch go.
 
-**Test.** `TestALateLetterHidesNoReserve`, in `internal/gateway`. GB1's test and `TestAHorizonThatMayBecomeVoidStandsForNoDeletion` guard the keys.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestRoom` and `TestCopiesAgreeOnOneMessageForEachKey` demand the outcome.
 
 **Cost.** Twenty-four bytes of memory for each entry, and a second entry for each key in such a letter.
 

@@ -23,7 +23,7 @@ That of `claim_busy` is [LA5](LA5.md). None was tried for the rest. A loaded mem
 | `TestABusyMemberNeitherRacesNorBlamesALeaderThatIsLate` | 19 s of patience, and no bar | 16 s, and a bar |
 | `TestBusyMembersTakeTurnsAtOverrulingTheirLeader` | At most 5 calls served by followers | 24 |
 | `TestABusyMemberBelievesItsLeaderButForOneCallIn20Seconds` | 0, 1 and 2 calls served after 19, 39 and 59 s | 1, 1 and 10 |
-| `TestOneClientsLongRuns…` | That no honest leader is barred | 22 bars |
+| `TestOneClientsLongRunsHoldUpNoOtherHostOnFullMachines` | That no honest leader is barred | 22 bars |
 
 The old load of `BenchmarkPauseUnderJunk` is not back.
 

@@ -12,7 +12,7 @@ State: fixed. It was left by [SR2](SR2.md).
 The horizon never passes the seal, so a letter is void before any deletion that its writer missed can go.
 A gateway reads before and after every write. If another copy has opened an epoch, it reads from the start, finishes that epoch if it must, and judges its work anew.
 
-**Test.** `TestALateLetterBringsNoDeletedKeyBack`, `TestEarlierLettersCountUntilAnEpochIsSealed` and `TestNoDeletionLeavesTheLogWhileALetterFromBeforeItWouldCount`, in `internal/gateway`. `TestAGatewayWhoseLetterIsVoidWritesItAgain` has the reading after a write, and the judging anew.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestCopiesAgreeOnOneMessageForEachKey` and `TestApplications/a_gateway_with_an_old_memory_knows_of_deletions` demand the outcome.
 
 **Cost.** The log has a new format, with up to nine more bytes in each letter. A message waits for one more drain before it leaves, and for up to two more before its 200. A deletion waits for one more.
 Deletions stay until the log has been written anew twice, and each time takes two more letters. A gateway that was killed during that begins it again before it sends. On a loaded machine, "a gateway outgrows its mailbox" took 85 s, and 69 s before.

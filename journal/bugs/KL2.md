@@ -10,7 +10,7 @@ State: fixed. It was left by [GA10](GA10.md) and [GA11](GA11.md).
 
 **Fix.** A GET that finds its key pending, and then sees it end, waits for a reading that begins after that.
 
-**Test.** `TestAnOutcomeThatComesDuringACallIsCheckedWithTheLog`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestApplications/a_gateway_with_an_old_memory_knows_of_deletions` demand the outcome.
 
 **Cost.** One more drain for such a GET, which gets 202 if its `wait` ends first. A new post waits while outcomes are being saved.
 

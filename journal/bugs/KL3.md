@@ -10,7 +10,7 @@ State: fixed. It was left by [GA9](GA9.md) and [GA14](GA14.md).
 
 **Fix.** A refused key is free for any content, since nothing was sent. Its record goes once the log has a later deletion of the key, or a later horizon.
 
-**Test.** `TestARefusalDoesNotOutliveItsKeysDeletion` and `TestARefusedKeyIsFreeForOtherContent`, in `internal/gateway`.
+**Test.** A deleted key is now spent, so the tests of its second use went. `TestADeletedKeyIsSpent` and `TestARefusedKey` demand the outcome.
 
 **Cost.** A program that reuses a refused key by mistake gets no 422. A GET of a refused key gives 404 once the horizon has passed it.
 

@@ -11,7 +11,7 @@ State: fixed. It came with the fix of [SR2](SR2.md).
 **Fix.** The log does not grow until it has its reserve, or has let go of all that it can. If a rewrite was refused, leaves the reserve short, and has kept more deletions than fit, a second follows before any call is settled.
 A run that is killed between the two has added nothing. A log with under 64 KiB of slack is written anew after each write.
 
-**Test.** `TestAGatewayThatHasJustStartedKeepsItsDeletionsWithinItsMailbox`, in `internal/gateway`. It now runs the log against a mailbox in memory, where the old code stalls. `TestRestartsDoNotFillAMailboxWithKeys` does the same with keys that stay.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestRoom/RestartsLeaveFewStreams` and `TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts` demand the outcome.
 On real processes the old code stalled again in its 57th run, and the new went through 60 and then knew all 1,200 keys.
 
 **Cost.** A start with a nearly full mailbox may write the log anew twice before it answers, which took 8 s with 1 MiB. A mailbox that the old code has filled for good is not freed.

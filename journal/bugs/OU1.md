@@ -10,7 +10,7 @@ State: fixed. The same bug is OU2, DI1, HA2, PR2 and K2, and DX1 where there is 
 
 **Fix.** A restarted node is unsure, and says so with its tree. It catches up until the unheard and the unsure, of which at most a minority count, are fewer than a quorum (`membership/doubt.go`). No timer ends that. Meanwhile it confirms mail only in readers' rounds, which make no receipt. `status`, `/readyz` and the log name whom it waits for, and `lanternet node --without` is the operator's word. A first start is no restart.
 
-**Test.** `TestOldDisksLoseNoMailThatHasAReceipt`, `TestFreshSnapshots…` and `doubt_test.go` in `internal/protocol/core`; `TestMembersWithEmptyDisksDoNotCatchUpFromEachOther` and `TestOldAndEmptyDisksBeyondTheThird` in the simulator; `TestDeliveredMailSurvivesAMinorityThatComesBackWithoutIt` in the recorder; and the outside checker's runs `empty`, `old`, `lost` and `fork`.
+**Test.** `TestOldDisksLoseNoMailThatHasAReceipt`, `TestFreshSnapshotsGiveAKeyNoSecondSuccessor`, `TestFreshSnapshotsLoseNoMailThatHasAReceipt` and `doubt_test.go` in `internal/protocol/core`; `TestMembersWithEmptyDisksDoNotCatchUpFromEachOther` and `TestOldAndEmptyDisksBeyondTheThird` in the simulator; `TestDeliveredMailSurvivesAMinorityThatComesBackWithoutIt` in the recorder; and the outside checker's runs `empty`, `old`, `lost` and `fork`.
 
 In the simulator a message's 30 s stand still while those that are away and those that have restarted could hide a certificate, and after 15 s an operator names members that are dead or hostile (`sim/doubt.go`).
 

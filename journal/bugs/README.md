@@ -22,6 +22,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
+- [WA56](WA56.md): A gateway can still give the receipt of a key that another copy has deleted, until it next reads the key log. Nothing is sent twice. (`TestApplications/either_gateway_answers_for_a_key`)
 - [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
 - [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
@@ -48,6 +49,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HG8](HG8.md): After catching up with 500 streams at 256 kbit/s upstream, a Go reader uploads without end. Its later acknowledgements are not stored, and new mail may stop coming. (`TestOpenBugs/HG8`)
 - [HG9](HG9.md): At 256 kbit/s upstream, with 1,000 streams of one sender waiting, drains end as incomplete in a healthy section, and TypeScript's `receive` gives nothing. (`TestOpenBugs/HG9`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
+- [HG65](HG65.md): After the keys of a full log have been deleted, new ones can get 429 until it has been cleaned. (`TestAFullLogHasRoomAsSoonAsItsKeysAreDeleted`)
+- [HG64](HG64.md): If an identity's first readers start at once while their section gives no receipts, all can be told that they are not listed. No mail is lost. (`TestAFirstReaderOutlastsARivalThatHasStopped`)
 - [HG13](HG13.md): In a section that a flood has crowded, a recipient that has ever read can neither allow a sender nor add a device. (`TestOpenBugs/HG13`)
 - [HG39](HG39.md): At 256 kbit/s, with mail from 300 senders waiting, a recipient can neither list its mailbox nor block a sender. (`TestOpenBugs/HG39`)
 - [HG26](HG26.md): The default mailbox holds only three files of 64 MiB. Four that come at once can all stall, until one is discarded. (`TestOpenBugs/HG26`)

@@ -25,6 +25,6 @@ So the rival may still get a receipt, and the reader then has both messages, eac
 | The root keeps the sender's top rank, which it already stores, as evidence of the dropped message | That has a hash and no number, so it does not say whether the message lies beyond the receipt. Unranked mail has none. |
 | A running sender leaves its stream after an outage | A clone may have signed its rival before the outage. |
 
-**Test.** `TestAReaderGoesOnInTheRecordedChain` and `TestTheAckOfALetterDropsNoRivalOfIt`, in `client`, and `TestAPromisedRivalOfMailThatWasReadIsReadToo`, in `model`. They replace two that forbade the receipt.
+**Test.** `TestAReaderGoesOnInTheRecordedChain`, `TestARunningReaderIsGivenTheRivalsOfWhatItHasRead` and `TestTheAckOfALetterDropsNoRivalOfIt`, in `client`, `TestTheAckOfAForgottenMessageDropsNoRivalOfIt`, in `core`, and `TestAPromisedRivalOfMailThatWasReadIsReadToo`, in `model`. They replace two that forbade the receipt.
 
 **Cost.** Up to 4 KB for each stream that a reader has read, in memory and with each saved acknowledgement.

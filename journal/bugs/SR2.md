@@ -12,7 +12,7 @@ State: fixed. It was left by K11.
 While the keys then take over half of what it held, new ones get 429, and those that had a 202 wait. Outcomes and deletions go on, and an entry has room for its receipt from the start.
 Posts and deletions have stamps. Before old deletions leave the log, it gets a horizon that is later than all of them. A post from before that whose key the log lacks is `unknown`, and is not sent, as in [BI8](BI8.md). A running copy that sees the horizon move reads the log from its start.
 
-**Test.** `TestApplications/a_gateway_outgrows_its_mailbox`, in `internal/livetest`, and `TestOnlyLettersThatNoEntryNeedsAreSpare` and `TestANewUseOutranksADeletionThatHasLeftTheLog`, in `internal/gateway`.
+**Test.** The log now has terms, so the tests of the old mechanism went. `TestApplications/a_gateway_outgrows_its_mailbox` and `TestRoom` demand the outcome.
 
 **Cost.** The log and the journal have new formats. A gateway holds about half as many keys, and one whose callers never delete stops in the end. So does one whose log is refused because its section is flooded, for at least a minute.
 An entry takes 96 bytes more until it has its receipt, and the reserve is at least 256 KiB. A backup's unsent posts are `unknown` if 32,768 deletions have followed them, or fewer in a full mailbox.

@@ -13,11 +13,11 @@ a liar, or two rare things at once.
 
 | Bug | Why nothing had seen it | Test |
 |---|---|---|
-| A reserve that restarted weeks later inherited its table from its expired roster, so former members could plant any neighbour's key (P1, P2). | The verifier checks expiry, but `Inherit` goes round it and leaves that to the caller. | `TestNothingIsInheritedFromAnExpiredRoster` |
+| A reserve that restarted weeks later inherited its table from its expired roster, so former members could plant any neighbour's key (P1, P2). | The verifier checks expiry, but `Inherit` goes round it and leaves that to the caller. | `TestNoKeyIsTakenFromAnExpiredRoster` |
 | A member that woke weeks later synced on the word of its expired roster, and on receipts under expired keys. It believed that 1,000 messages never sent had been delivered. Such marks now wait for the handover to a live key. | Evidence is judged as of the key's birth, which is right for a handover and was applied to every sync. | `TestAMemberThatWakesWeeksLaterTakesNoMarkOnAnOldWord` |
 | A member that had decided and reported as sealed signed again after a restart, if it was first handed a link too new for its clock (P3). | Holding a link skipped the step that reads the decision from disk. Normally the accepted link seals instead. | `TestARestartDoesNotUndoASeal` |
 | Half of a merge that had been too new was accepted with some later proof, and the member then both reported as sealed and signed (P3). | The atlas looked for a seal only if the proof in hand held a half. | `TestAMemberSealsWhenHalfAMergeFallsDue` |
-| A leaf of the hash tree with over 4,096 boxes was cut short in silence, and the peer counted as synced, so a chosen box could be lost at a handover (P3). It is now listed in pages. | The limit was thought out of reach. It takes 2^44 hashes (calculated), which is no barrier to a graphics card. | `TestAFullListIsNotTakenForTheWhole` |
+| A leaf of the hash tree with over 4,096 boxes was cut short in silence, and the peer counted as synced, so a chosen box could be lost at a handover (P3). It is now listed in pages. | The limit was thought out of reach. It takes 2^44 hashes (calculated), which is no barrier to a graphics card. | Its test went in f085e183. |
 | A resend to a member that was behind was refused as a reused number, if its receipt came while the round waited in the queue. The message had been delivered. | It takes a failover, a lagging member and a full queue together. | `TestAResendThatAReceiptOvertakesIsNotAConflict` |
 | A member cut off from its section told a reader `CaughtUp` without sending the delivered mail that it held. It now refuses, and the reader moves on. | The mail arrives in the end, and that is all that was checked. | `TestAMemberThatIsCutOffDoesNotCallAMailboxEmpty` |
 
@@ -72,7 +72,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
 | After a split, a node added its vouch to a stored trail that then led away from its target, and sent a client a proof that was invalid. | 986 | The new sibling has to lie on the old trail. | |
 | Links went to nodes that had them (P5): from a note about a prefix that had since split and merged again, and from a member that had lost them in a crash and took them for news to all. Releases no longer carry links. | 3668, 325 | Both need a particular past, and then a quiet spell. | |
 | A node that had passed a question on answered it 2.5 s later, with half of a merge that the asker had got elsewhere meanwhile (P5). A late answer now has no links, and says so. | 7086 | The answer has to be late just as the quiet spell begins. | `TestALateAnswerBringsNoLinksUntilAskedAgain` |
-| A relay sent a parcel another way after 16 s, and the receipt brought the links that its source had lacked back then (P5). Old packets are now left to the retries. | 1797 | It takes a hop that fails long after it was given the packet. | `TestAnOldPacketIsNotSentAnotherWay` |
+| A relay sent a parcel another way after 16 s, and the receipt brought the links that its source had lacked back then (P5). Old packets are now left to the retries. | 1797 | It takes a hop that fails long after it was given the packet. | `TestAPacketIsSentAnotherWayOnceAndNotWhenItIsOld` |
 | An asker could not say that it held half of a merge, which makes no key, and was sent it again (P5). | | It was our first guess at 7086, and wrong: that seed still failed with it fixed. The bug was real all the same. | `TestAnAcceptedHalfOfAMergeIsNotSentAgain` |
 | An answer had the whole chain from the first key (P5). A merge led back into a section for which the asker had inherited a later key, so no head stopped the prover's walk. | 12066, 13559 | It is over long before the quiet spell. Checking P5 at every turn found it. | `TestAChainThatAnInheritedKeyPassedOverIsNotSentAgain` |
 
@@ -101,7 +101,7 @@ those of the day. All are in `TestSeeds`, and the tests named are scripts that f
   give it a checkpoint, though the section itself was asking. The anchor now fetches a neighbour's key from whoever asks (2681).
 - The only anchor was evicted, drew a place in a section that it knew nobody in, and asked only its dead seeds (6859).
 - **A merge took over 20 s, with one side sealed (P4).** New members could not judge an old key that a newcomer had worked on, and voted against
-  every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersWorkDoNotHoldUpALink` in `internal/protocol/core`). It takes a third
+  every proposal that named it (9937; `TestMembersThatCannotJudgeANewcomersTicketDoNotHoldUpALink` in `internal/protocol/core`). It takes a third
   of the members to be newer than a newcomer's ticket. See [sections-and-admission.md](../sections-and-admission.md).
 - **After a power loss a client waited 40 s for two dead members (P4).** More than a third had said to wait, and their calls stayed open, so it gave each
   further member 20 s, even one that said nothing (9937 again; `TestAClientThatWasToldToWaitDoesNotWaitLongForASilentMember`). The TypeScript client's is [GA2](GA2.md).
@@ -203,11 +203,11 @@ With that change the seed's frames are the same up to the first revival, which n
 
 - **One member could put off every takeover for good.** It called mail of its own stuck, which closed the others' lanes, and then showed the receipt, which opened them.
   Each opening started again the wait of every parked errand, so a message that it had accepted was never delivered. No attacker in the lab sends `Stuck`.
-  An errand that has been let out twice now goes at once, and tries every width before it is parked again (`TestFlappingLanesDoNotPutOffATakeover`).
+  An errand that has been let out twice now goes at once, and tries every width before it is parked again (its test went with the old message path, in d4ba0f86).
 - **Slack was paid at every attempt.** With a linger of 150 ms and black holes on a long path, 3 seeds of 15 broke P4. Every scenario had run without a linger.
-  Slack now goes only to a first attempt and a first hop (`TestLingeringLeavesTimeToGetPastAttackers`). Silent members still cost more time with a linger than without.
+  Slack now goes only to a first attempt and a first hop (its test went with lingering, in 65e2e9d5). Silent members still cost more time with a linger than without.
 - **An inventory was a way round the allowance.** A key's first leader could offer one at any time, and members fetched all its outboxes. They now give it up
-  once the account for syncs is spent, and compare in pairs if there is a handover (`TestALeadersInventoryIsNoWayRoundTheAllowance`).
+  once the account for syncs is spent, and compare in pairs if there is a handover (`TestALeadersSnapshotIsNoWayRoundTheAllowance`).
 
 ## The last node of a network left with the mail
 
@@ -219,7 +219,7 @@ no newcomer could get a checkpoint, and one member after another left while the 
 while plenty are running, though they count newcomers among those.
 
 The exception is gone. The last node serves on until a newcomer has been seated and has activated, as any leaver does. If none comes in two minutes, the process exits with an error and keeps its seat.
-In the seed the anchor returns, the newcomers get in, and the node hands over to seven of them (`TestTheLastNodeOfANetworkWaitsForAnHeir`).
+In the seed the anchor returns, the newcomers get in, and the node hands over to seven of them (`TestTheLastFourNodesOfANetworkWaitForAnHeir`).
 
 ## Unread mail was on the disk twice
 

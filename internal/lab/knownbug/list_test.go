@@ -26,10 +26,9 @@ func ids(t *testing.T, files fs.FS, pattern string, names ...string) (found []st
 	return slices.Compact(found)
 }
 
-func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
-	const id = `([A-Z]+\d+)`
-	root := os.DirFS("../../..")
-	var tests []string
+// testFiles returns the names of the files of tests, in Go and TypeScript.
+func testFiles(t *testing.T, root fs.FS) (tests []string) {
+	t.Helper()
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -44,6 +43,13 @@ func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return tests
+}
+
+func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
+	const id = `([A-Z]+\d+)`
+	root := os.DirFS("../../..")
+	tests := testFiles(t, root)
 	bugs, _ := fs.Glob(root, "journal/bugs/*[0-9].md")
 	open := ids(t, root, `\A# `+id+`\. .*\n\nState: open`, bugs...)
 	const expected = `(?:(?:knownbug\.Expect|knownBug)\([\w.]+,|\{bugID:) "` + id + `"`

@@ -84,18 +84,17 @@ func newDirectory() directory {
 type life struct {
 	*client
 	*device
-	identity  clientcore.Identity
-	dir       directory
-	unsynced  [][]clientcore.Record
-	dead      bool
-	streams   map[address.Address]*outflow
-	flows     []*outflow
-	had       map[*note]bool
-	unacked   []*note          // in the order in which they came
-	last      []clientcore.Ack // for each of those
-	barred    map[*note]bool   // must not come
-	inherited map[*note]bool   // its person had had accepted when it started
-	perusal   *perusal
+	identity clientcore.Identity
+	dir      directory
+	unsynced [][]clientcore.Record
+	dead     bool
+	streams  map[address.Address]*outflow
+	flows    []*outflow
+	had      map[*note]bool
+	unacked  []*note          // in the order in which they came
+	last     []clientcore.Ack // for each of those
+	barred   map[*note]bool   // must not come
+	perusal  *perusal
 }
 
 // outflow is a life's side of a stream.
@@ -146,10 +145,6 @@ func (d *device) start(woken bool) {
 			o.queue = append(o.queue, w.people.noteIn(&signed.Message))
 		}
 		o.follows = slices.Clone(o.queue)
-	}
-	l.inherited = map[*note]bool{}
-	for _, n := range w.people.notes {
-		l.inherited[n] = n.from.person == d.person && n.accepted
 	}
 	if w.dice.chance(0.5) { // as the commands do, and not every program
 		l.input(clientcore.Connect{Task: &clientcore.Task{Owner: unheard{}}})
@@ -228,7 +223,8 @@ func (l *life) write(to *person, size int) {
 		name := mail.Stream{Sender: l.secret.Public(), Recipient: to.address}
 		name.Nonce = mail.Dated([8]byte(nonce[:]), mail.EpochAt(w.Network, w.Now()))
 		o = l.open(l.machine.OpenStream(&l.identity, name, before))
-		o.follows = slices.DeleteFunc(slices.Clone(to.inbound), func(n *note) bool { return !l.inherited[n] })
+		unaccepted := func(n *note) bool { return n.from.person != l.person || !n.accepted }
+		o.follows = slices.DeleteFunc(slices.Clone(to.inbound), unaccepted)
 		if last != nil && !l.forgetful {
 			o.follows = append(o.follows, last.follows...)
 		}

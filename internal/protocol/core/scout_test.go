@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/load"
@@ -126,10 +127,25 @@ func TestAMemberWaitsForNoScoutOnceThereIsTimeToSpare(t *testing.T) {
 	}
 }
 
-// No parcel arrives, so each member comes to offer its client's message itself.
+// No parcel arrives, so each member comes to offer its client's message itself. An anchor takes no member's word, so
+// the section that has one asks only once if that is its delegate, as in the first draw.
 func TestASectionOnFullMachinesAsksOnceForADestinationsMembers(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 2).warm()
+	asksOnceForMembers(t, newNetwork(t, 2).warm())
+}
+
+func TestASectionWithoutAnAnchorAsksOnceWhoeverIsItsDelegate(t *testing.T) {
+	t.Parallel()
+	for draw := range byte(4) {
+		w := newAlteredNetwork(t, 2, func(config *genesis.Config) {
+			config.Seed[0] = draw
+			config.Nodes[0].Anchor, config.Nodes[seats].Anchor = false, true
+		})
+		asksOnceForMembers(t, w.warm())
+	}
+}
+
+func asksOnceForMembers(t *testing.T, w *network) {
 	members, offerers := w.nodes[:seats], map[*node]bool{}
 	w.runStrained(2*load.Busy, 2*time.Second, members...)
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
