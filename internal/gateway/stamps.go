@@ -17,6 +17,8 @@ const (
 	// stampEvery is how long receipts gather for one batch, unless it is full.
 	stampEvery = 2 * time.Second
 	stampBatch = 1024
+	// leastReviewed lets a review go on while every batch is full.
+	leastReviewed = stampBatch / 8
 	// batchTime bounds one try, so that the operator hears of anchors that are down.
 	batchTime = 10 * time.Minute
 	// closingTime bounds the stamping of a gateway that stops. It lets a second member be asked.
@@ -28,8 +30,10 @@ const (
 var (
 	// unstampedBucket has, in order of delivery, the keys of the records whose receipts may need a stamp.
 	unstampedBucket = []byte("unstamped")
-	// reviewedKey, in formatBucket, has the ID of the revision by which the other receipts have been judged.
+	// reviewedKey, in formatBucket, has the reviewMark by which the other receipts are judged.
 	reviewedKey = []byte("reviewed")
+	// reviewFromKey, beside it, has the key of the next record to be judged, until none is left.
+	reviewFromKey = []byte("review from")
 )
 
 func awaitStamp(tx *boltfile.Tx, r *record) error {
@@ -45,20 +49,40 @@ func queueForStamp(tx *boltfile.Tx, key []byte) error {
 	return errors.Join(err, bucket.Put(binary.BigEndian.AppendUint64(nil, place), key))
 }
 
-func isReviewed(tx *boltfile.Tx, n *chain.Network) bool {
+func reviewMark(n *chain.Network) []byte {
 	id := n.LatestID()
-	return bytes.Equal(tx.Bucket(formatBucket).Get(reviewedKey), id[:])
+	return binary.BigEndian.AppendUint64(id[:], endedTerms(n))
 }
 
-// review queues all receipts once for each revision, since that may have retired their anchors before they were stamped.
+func isReviewed(tx *boltfile.Tx, n *chain.Network) bool {
+	return bytes.Equal(tx.Bucket(formatBucket).Get(reviewedKey), reviewMark(n))
+}
+
+// review queues some more of the old receipts. All are judged once for each revision, since that may have retired their
+// anchors before they were stamped, and again when its overlap ends. They only fill up a batch, so that new receipts,
+// whose keys are running out, never wait behind more than one.
 func (j *journal) review(n *chain.Network) error {
-	return j.change(func(tx *boltfile.Tx) error {
-		if isReviewed(tx, n) {
+	return j.change(func(tx *boltfile.Tx) (err error) {
+		marks := tx.Bucket(formatBucket)
+		from := bytes.Clone(marks.Get(reviewFromKey))
+		if !isReviewed(tx, n) {
+			from, err = nil, marks.Put(reviewedKey, reviewMark(n))
+		} else if from == nil {
 			return errUnchanged
 		}
-		id := n.LatestID()
-		err := tx.Bucket(recordBucket).ForEach(func(key, _ []byte) error { return queueForStamp(tx, bytes.Clone(key)) })
-		return errors.Join(err, tx.Bucket(formatBucket).Put(reviewedKey, id[:]))
+		room, queued := stampBatch, tx.Bucket(unstampedBucket).Cursor()
+		for place, _ := queued.Seek(nil); place != nil && room > leastReviewed; place, _ = queued.Next() {
+			room--
+		}
+		records := tx.Bucket(recordBucket).Cursor()
+		key, _ := records.Seek(from)
+		for ; key != nil && room > 0; key, _ = records.Next() {
+			room, err = room-1, errors.Join(err, queueForStamp(tx, bytes.Clone(key)))
+		}
+		if key == nil {
+			return errors.Join(err, marks.Delete(reviewFromKey))
+		}
+		return errors.Join(err, marks.Put(reviewFromKey, bytes.Clone(key)))
 	})
 }
 
@@ -67,7 +91,8 @@ type keptReceipt struct {
 	key     string
 	was     []byte
 	dossier *client.Dossier
-	again   bool // it is not whole, and may yet become so
+	former  []byte // its file before a renewal, if a seal could have saved that
+	again   bool   // it is not whole, and may yet become so
 }
 
 // unstamped returns the first places in that bucket, and their receipts.
@@ -96,15 +121,19 @@ func (j *journal) keepStamps(n *chain.Network, places [][]byte, receipts []keptR
 		for _, place := range places {
 			err = errors.Join(err, tx.Bucket(unstampedBucket).Delete(place))
 		}
+		reviewed := isReviewed(tx, n)
 		for _, kept := range receipts {
 			r, gone := read(tx, []byte(kept.key))
 			if gone != nil || !bytes.Equal(r.Dossier, kept.was) {
 				continue
 			}
-			if kept.again || !isReviewed(tx, n) {
+			if kept.again || !reviewed {
 				err = errors.Join(err, awaitStamp(tx, r))
 			}
 			if kept.dossier.Stamp != nil {
+				if r.Former == nil && kept.dossier.Stamp.Seal == nil {
+					r.Former = kept.former
+				}
 				r.setDossier(kept.dossier)
 				err = errors.Join(err, write(tx, r))
 			}
@@ -158,7 +187,7 @@ func (g *Gateway) stampRest() {
 		if err != nil && !errors.Is(err, errClosed) {
 			g.log.Warn("some receipts have no stamp: start the gateway again before their keys expire", "reason", err)
 		}
-		if err != nil || count == 0 {
+		if err != nil || count == 0 || ctx.Err() != nil {
 			return
 		}
 	}
@@ -180,12 +209,17 @@ func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
 	stamping := g.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool {
 		return !hasExpired(n, d) || !d.NeedsStamp(n) // Founders can be asked at any time.
 	})...)
-	lapsed := dossiersOf(receipts, func(d *client.Dossier) bool { return hasLapsed(n, d) })
-	renewing := g.client.Renew(ctx, lapsed...)
-	unanswered := ctx.Err() != nil || errors.Is(renewing, context.DeadlineExceeded)
-	err = errors.Join(stamping, renewing)
+	var lapsed []*keptReceipt
+	for i := range receipts {
+		if hasLapsed(n, receipts[i].dossier) {
+			lapsed = append(lapsed, &receipts[i])
+		}
+	}
+	sealing, renewing := g.renew(ctx, n, lapsed)
+	unanswered := ctx.Err() != nil || sealing != nil || errors.Is(renewing, context.DeadlineExceeded)
+	err = errors.Join(stamping, sealing, renewing)
 	for i, kept := range receipts {
-		hopeless := !unanswered && slices.Contains(lapsed, kept.dossier)
+		hopeless := !unanswered && slices.Contains(lapsed, &receipts[i])
 		receipts[i].again = err != nil && !hopeless && !isWhole(n, kept.dossier)
 	}
 	return len(places), errors.Join(err, g.mustSave(g.journal.keepStamps(n, places, receipts)))
@@ -202,7 +236,7 @@ func dossiersOf(receipts []keptReceipt, which func(*client.Dossier) bool) (dossi
 
 // isWhole reports whether a receipt has all that may be out of reach later: its stamp, and its founders' proofs.
 func isWhole(n *chain.Network, d *client.Dossier) bool {
-	if d.NeedsStamp(n) {
+	if d.NeedsStamp(n) || stampHasEnded(n, d) {
 		return false
 	}
 	_, err := d.Verify(n)
@@ -218,17 +252,23 @@ func hasLapsed(n *chain.Network, d *client.Dossier) bool { return hasExpired(n, 
 
 // complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.
 func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
+	if former := g.sealedFormer(ctx, r); former != nil {
+		former.Confirmation = dossier.Confirmation
+		*dossier = *former
+		return nil
+	}
+	kept := keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier}
 	had, proofs := dossier.Stamp, len(dossier.Founders)
 	err := g.client.Complete(ctx, dossier)
 	n := g.network()
 	if hasLapsed(n, dossier) {
-		if failure := g.client.Renew(ctx, dossier); !errors.Is(failure, client.ErrTooLate) {
+		if failure := errors.Join(g.renew(ctx, n, []*keptReceipt{&kept})); !errors.Is(failure, client.ErrTooLate) {
 			err = failure
 		}
 	}
 	if err != nil || dossier.Stamp == had && len(dossier.Founders) == proofs {
 		return err
 	}
-	kept := keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier, again: !isWhole(n, dossier)}
+	kept.again = !isWhole(n, dossier)
 	return g.mustSave(g.journal.keepStamps(n, nil, []keptReceipt{kept}))
 }

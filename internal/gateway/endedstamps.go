@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/client"
+)
+
+// A stamp ends when its anchors retire, unless a revision seals it. Once the receipt's key has expired too, only a
+// renewal helps. A renewal has a later date, so the seal is asked for first, and the former receipt is kept.
+
+// stampHasEnded reports whether a stamped receipt is no proof without a seal that it lacks.
+func stampHasEnded(n *chain.Network, d *client.Dossier) bool {
+	now := time.Now()
+	if d.Stamp == nil || now.Before(d.Stamp.Stamp.Ends(n)) || n.Latest().Expired(now) {
+		return false
+	}
+	finding, err := d.Verify(n)
+	return err == nil && !now.Before(finding.Expiry)
+}
+
+// endedTerms counts terms whose stamps have ended. It grows as an overlap ends, which brings no new revision.
+func endedTerms(n *chain.Network) (count uint64) {
+	all := []*chain.Terms{n.FormerAnchors()}
+	for _, revision := range n.Revisions() {
+		all = append(all, &revision.Terms)
+	}
+	for _, terms := range all {
+		if terms != nil && !time.Now().Before(n.StampsEnd(terms)) {
+			count++
+		}
+	}
+	return count
+}
+
+// renew has lapsed receipts renewed. It leaves those whose stamps have ended, unless the members deny them a seal.
+func (g *Gateway) renew(ctx context.Context, n *chain.Network, lapsed []*keptReceipt) (sealing, renewing error) {
+	var due, ended []*client.Dossier
+	for _, kept := range lapsed {
+		if d := kept.dossier; stampHasEnded(n, d) && !d.NeedsStamp(n) {
+			ended, kept.former = append(ended, d), d.File()
+		} else {
+			due = append(due, d)
+		}
+	}
+	sealing = g.client.Stamp(ctx, ended...)
+	n = g.network()
+	for _, d := range ended {
+		if sealing == nil && stampHasEnded(n, d) {
+			due = append(due, d)
+		}
+	}
+	return sealing, g.client.Renew(ctx, due...)
+}
+
+// sealedFormer returns the receipt that a record had before its renewal, if the seal has come after all, or else nil.
+func (g *Gateway) sealedFormer(ctx context.Context, r *record) *client.Dossier {
+	if r.Former == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, closingTime)
+	defer cancel()
+	former, err := client.ParseDossier(r.Former)
+	if err != nil || g.client.Stamp(ctx, former) != nil {
+		return nil
+	}
+	if finding, err := former.Verify(g.network()); err != nil || !finding.Sealed {
+		return nil
+	}
+	return former
+}
