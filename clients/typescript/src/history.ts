@@ -39,8 +39,11 @@ export class History {
     return (this.floor = greater(this.floor, rankAt(Date.now())));
   }
 
-  /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */
-  follow(above: bigint, least = rankAt(Date.now() - this.leeway)): bigint {
+  /**
+   * Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that.
+   * The default is no clock's rank, since readers would take that for the time of sending.
+   */
+  follow(above: bigint, least = rankAt(Date.now() - this.leeway) + 5n): bigint {
     const rank = greater(above + 1n, least) | 1n;
     this.floor = greater(this.floor, stepAbove(rank));
     this.tick();

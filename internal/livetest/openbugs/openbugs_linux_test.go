@@ -86,6 +86,7 @@ var scripts = []script{
 	{bugID: "KN13", symptom: `half a line is delivered`},
 	fixed("HG17"),
 	fixed("HG16"),
+	fixed("WA57"),
 	fixed("HG15"),
 	fixed("HG52"),
 	fixed("HG53"),

@@ -255,7 +255,8 @@ func (s *Stream) signAbove(ask rankRequest, waited bool) {
 	covered, step := s.between(ask.number-1, min(ask.covered, s.Tail().Number)), uint64(freshStep)
 	least := covered[0].Message.Rank
 	if least == mail.Unranked {
-		least = mail.RankAt(s.m.now.Add(-mail.RankLeeway(s.m.network)))
+		// Readers would take a rank just as the clock gives it for the time of sending, and mark the letter as late.
+		least = mail.RankAt(s.m.now.Add(-mail.RankLeeway(s.m.network))) + freshStep
 	}
 	if covered[0].rewrite == nil {
 		step = restoredStep
