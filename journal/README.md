@@ -72,6 +72,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Order without a poll for each message](polls.md)
 - [Clients and a rolled-back section](rollbacks.md)
 - [Mail behind a gap](gaps.md)
+- [Sections that are restored](restored-sections.md)
 - [Floods push back, and pass](floods.md)
 - [How long unread mail is kept](retention.md)
 - [Several devices on one identity](devices.md)

@@ -17,10 +17,10 @@ To wait for all 25 would break the demand that a section survive a power cut wit
 
 | Idea | Result |
 |---|---|
-| Ask the neighbours for the section's latest key | **It works, and is built** (`membership/neighbours.go`). A key that a quorum of each neighbour holds is not forked, unless they stay out of reach for five minutes. It does nothing within one key, or in a network of one section. The section then stops: [RB1](RB1.md). |
+| Ask the neighbours for the section's latest key | **It works, and is built** (`recovery/keycheck.go`). A key that a quorum of each neighbour holds is not forked. It does nothing within one key, or in a network of one section. The section then stops: [RB1](RB1.md). |
 | Ask the sources for the receipts that they hold | "Nobody knows all the sources" is untrue, since the prefixes list every section. But in the second run D can lead the round, and give the receipt to the client alone. And one dead section would stop every restart. |
-| Have sources keep bodies until the destination's next key | That restores mail from other sections later. The drain in between is still wrong, and mail within one section has no other source. |
-| Give the disk's marks to neighbours too | Not built. It would expose every snapshot that is over about ten seconds old, in a network of several sections. A fresher one passes, and the restart would have to wait for a neighbour before it served any reader. |
+| Have sources keep bodies until the destination's next key | [Built](../restored-sections.md). That restores mail from other sections later. The drain in between is still wrong, and mail within one section has no other source. |
+| Give the disk's marks to neighbours too | [Built](../restored-sections.md). It exposes every snapshot that is over 30 s old, in a network of several sections. A fresher one passes. |
 | Have a neighbour countersign each receipt | This does tell the two runs apart. It adds a round between sections to every message, stops a section whenever its neighbours are down, and fails again if those are restored too, as on one host they are. |
 | Go by clocks, or by the kernel's boot ID | A restored disk shows the same gap and the same new boot as a power cut. |
 | Have the reader remember | A reader cannot miss a letter that it has never seen. The sender can, and its client reports that. |

@@ -9,7 +9,7 @@ State: fixed.
 **Cause.** A node fetches only keys that are later than its own, so neither side saw the other's link. The holder then showed the four their rollback counters. They stopped signing, though their key was made after the restore, and waited for the holder's word under a key that it did not have.
 
 **Fix.** A node that is greeted with a rival key sends its fellow its own line of keys, from which both get the evidence.
-Proof of a rollback no longer counts once the section has decided on a key with a value from the node's present run. For members that are exposed all the same, the holder answers that it has nothing under their key. It does so only if it can never come to sign under that key.
+Proof of a rollback no longer counts once the node has come to a key that was made with a value from the node's present run. For members that are exposed all the same, the holder answers that it has nothing under their key. It does so only if it can never come to sign under that key.
 So the branch with a quorum goes on, and the holder [comes over](LO27.md) when its key has expired.
 
 **Test.** `TestAMemberOnTheLostBranchComesOverWithItsMail` demands a report from every node, and a receipt, within a minute of the holder's return. `TestOpenBugs/HO13` runs on real processes.

@@ -1,13 +1,22 @@
-# KN7. Restoring most of a section loses mail that has receipts, and can fork its key
+# KN7. A restore of most of a section that no neighbour can show loses mail that has receipts
 
-State: open.
+State: open. Most of it is fixed, and [DK1](DK1.md) shows that the rest cannot be.
 
 **Found by.** A review of the limits against the second and third promises. [DK1](DK1.md) had been closed as a limit, with a fix for only a part.
 
 **How it showed.** Four of seven members were restored from snapshots, while the other signer of a receipt was cut off. Six then said that the mailbox was empty, which completes a drain.
 
-**Cause.** To its members, such a restore looks like a power cut. They ask their neighbours only for the latest key, and for at most five minutes.
+**Cause.** To its members, such a restore looks like a power cut. They asked their neighbours only for the latest key, and for at most five minutes.
 
-**Fix.** DK1 shows that none is possible for fresh snapshots with no witness outside. Two partial cures are not built: neighbours could keep each disk's marks, and sources could keep bodies until the destination's next key.
+**Fix.** [Three things](../restored-sections.md) were built. A restarted section makes no key until a neighbour has answered, however long that takes. Neighbours keep the members' rollback counters, so a restored majority waits for every fellow. Sources retain delivered mail for two hours, and a restored section fetches it.
 
-**Test.** `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`, in `internal/protocol/core`, is expected to fail. The scripts of [HO13](HO13.md) and [LO27](LO27.md) fork a key on real processes.
+**What is left.**
+
+- Nothing shows a restore in a network of one section, or from snapshots under 30 s old. A drain can then end without mail that has a receipt. In a network of one section the key can also fork, which [heals](LO27.md) if a holder returns.
+- A lone founder that is restored, and that no call reaches, [serves alone](KN9.md).
+- If every member is restored, drains are complete before the mail is back. Mail that no source retains is lost.
+
+**Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer` and `TestAFounderThatIsRestoredAndCutOffServesNobody` are expected to fail.
+
+**Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts until its key expires, it needs a rescue. A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
+Each message to another section is written once more at its source, which keeps up to a 128th of `disk` more. A member sends and stores 60 more bytes every ten seconds.

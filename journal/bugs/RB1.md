@@ -11,6 +11,8 @@ Before, they forked the key within a second, and eight hours later no mail from 
 
 **Fix.** None heals it by itself. On its operator's word a member could start the later key from the root of the key before. But the table, the weighing of evidence and the precopy all read the key's own root, and every member must choose the same stand-in.
 
+[Mail that sources retain](../restored-sections.md) does not reach it either. That gives back letters, and not the root that the link names.
+
 **Test.** `TestASectionThatHasLostItsLatestRootTakesMailAgain`, which is expected to fail.
 
 **Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.

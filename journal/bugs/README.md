@@ -10,7 +10,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [KN7](KN7.md): If over half of a section is restored from snapshots, mail with receipts can be lost until a member that holds it returns, a drain ends as complete without it, and the key can fork. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [WA55](WA55.md): If a sender is restored, one later file of over 8 MB makes its pending letter end as "may have arrived". Nothing is lost or repeated. (`TestOpenBugs/WA55`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists eight smaller holes that other fixes left. (`TestOpenBugs/KN13`)
@@ -24,7 +24,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [WA56](WA56.md): A gateway can still give the receipt of a key that another copy has deleted, until it next reads the key log. Nothing is sent twice. (`TestApplications/either_gateway_answers_for_a_key`)
 - [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
-- [KN9](KN9.md): A founder of a `--trial` network that is restored from when it was alone runs as a network of its own. A directory from before its node joined can leave without a handover. (`TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
 ## A section stops, or refuses new mail

@@ -14,7 +14,7 @@ import (
 
 // noteDeleted widens the bounds for Reclaim. Nothing but mail is worth rewriting tables for.
 func (s *Store) noteDeleted(key []byte) {
-	if key[0] == kv.Bodies || key[0] == kv.Kept {
+	if key[0] == kv.Bodies || key[0] == kv.Kept || key[0] == kv.Retained {
 		s.newlyDeleted = true
 		s.widen(key)
 	}

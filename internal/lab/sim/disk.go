@@ -33,6 +33,7 @@ func newPool(threads int) *dedup.Pool {
 	pool := dedup.NewPool(threads)
 	pool.SetTrim(kv.Entries, dedup.Tail)
 	pool.SetTrim(kv.Bodies, dedup.Zeros)
+	pool.SetTrim(kv.Retained, dedup.Zeros)
 	pool.SetTrim(kv.Kept, dedup.Zeros)
 	pool.SetTrim(kv.Warrants, dedup.Pieces)
 	return pool

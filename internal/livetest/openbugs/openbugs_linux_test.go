@@ -49,6 +49,8 @@ var scripts = []script{
 	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
 	fixed("WA46"),
 	fixed("LO41"),
+	fixed("DK1"),
+	fixed("KN9"),
 	fixed("LO51"),
 	fixed("HG33"),
 	fixed("HG1"),

@@ -29,7 +29,7 @@ func newLone(t *testing.T) *lone {
 	n, params := w.add(address.Address{}), chain.DefaultParams()
 	params.Batch = 0
 	w.found(genesis.Config{
-		Name: "alone", Params: params, Scheme: quorum.Ed25519(), Now: w.now, Links: 1,
+		Name: "alone", Params: params, Scheme: quorum.Ed25519(), Now: w.now,
 		Nodes: []genesis.Node{{Secret: n.secret, Endpoint: n.Endpoint, Anchor: true}},
 	})
 	return &lone{network: w, founder: n, backup: n.store.Clone(), attained: w.turn(n).Attained}
@@ -81,6 +81,25 @@ func TestAFounderWithAStoreFromWhenItWasAloneCatchesUp(t *testing.T) {
 			if status, other := l.status(l.founder), l.status(l.nodes[1]); status.Stage != call.Member || status.Ref != other.Ref || len(other.Forks) > 0 {
 				t.Errorf("it is %s under %v, and the others are under %v with %d forks", status.Stage, status.Ref, other.Ref, len(other.Forks))
 			}
+		})
+	}
+}
+
+func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
+	t.Parallel()
+	for _, down := range []time.Duration{0, time.Second, 15 * time.Second, 2 * time.Minute, 70 * time.Minute} {
+		t.Run(down.String(), func(t *testing.T) {
+			t.Parallel()
+			l := newLone(t)
+			attained := l.attained
+			l.grow()
+			l.run(down)
+			l.founder.store, l.attained = l.backup, attained
+			l.restart(core.Config{})
+			l.must("after its restart", l.servesAlone())
+			l.run(3 * time.Minute)
+			l.mustBeMembers(l.nodes, address.Prefix{})
+			l.mustHaveKey(l.nodes, l.status(l.nodes[1]).Ref)
 		})
 	}
 }
@@ -205,6 +224,7 @@ func TestAFewMembersThatAllRestartGoOnWithTheirOwnStores(t *testing.T) {
 	l.start(l.add(address.Address{}))
 	l.start(l.add(address.Address{}))
 	l.run(2 * time.Hour)
+	l.untilNewKey() // so that no renewal falls due below
 	before := l.status(l.founder).Ref
 	for _, n := range l.nodes {
 		l.startWith(n, core.Config{Anchor: l.genesis.Anchor(n.Key), Attained: l.turn(n).Attained})

@@ -56,6 +56,10 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.path.recertified(from, m)
 	case *peer.Resend:
 		n.path.outbox.Resend(from, m)
+	case *peer.AskRetained:
+		n.path.outbox.AskRetained(from, m)
+	case *peer.Retained:
+		n.path.inbox.Refill.Page(from, m)
 	case *peer.AskHashes:
 		n.path.outbox.AskHashes(from, m)
 	case *peer.Hashes:
@@ -95,6 +99,15 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.repair.Surveys.Contents(from, m)
 	case *peer.Marked:
 		n.membership.Marked(from, m)
+	case *peer.Deposit:
+		n.membership.Recovery.Deposits.Receive(from, m)
+		if to, restored := n.membership.Recovery.Deposits.RestoredTo(); restored {
+			n.path.inbox.Refill.Start(to)
+		}
+	case *peer.CheckKey:
+		n.membership.Recovery.Deposits.Return(from)
+		m.Forward = false
+		n.trust.Server.Ask(from, &m.Ask)
 	case *peer.Padded:
 		n.membership.Pads.Receive(from, m)
 	case *peer.Bequest:

@@ -29,6 +29,7 @@ func (w *network) box(n *node, box mail.Box, s *writer) *stream.Entry {
 
 // outlive has some nodes renew their key just before the first key of another section expires, and runs them until it has.
 func (w *network) outlive(nodes []*node, other int) {
+	w.downConfirm = true
 	for _, left := range []time.Duration{90 * time.Minute, 2 * time.Minute} {
 		stop(w.nodes)
 		w.run(w.genesis.Sections[other].Key.Expiry(w.Network).Add(-left).Sub(w.now))

@@ -34,16 +34,17 @@ func TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone(t *testing.T) {
 	knownbug.Expect(t, "KN10", "this node cannot tell", err)
 }
 
-// It has the same disk as at its first start, and nobody has reason to call it.
-func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
+// It has the same disk as at its first start, and no call reaches it.
+func TestAFounderThatIsRestoredAndCutOffServesNobody(t *testing.T) {
 	t.Parallel()
 	l := newLone(t)
 	attained := l.attained
 	l.grow()
 	l.run(2 * time.Minute)
+	l.isolate([]*node{l.founder})
 	l.founder.store, l.attained = l.backup, attained
 	l.restart(core.Config{})
-	knownbug.Expect(t, "KN9", "a network of its own", l.servesAlone())
+	knownbug.Expect(t, "KN7", "a network of its own", l.servesAlone())
 }
 
 func TestALoadedSectionAcceptsMailForASectionThatIsDown(t *testing.T) {

@@ -114,7 +114,7 @@ func (w *turnover) besideRelay(lies bool) time.Duration {
 		case from == w.leader:
 			return false
 		case to != relay.Key:
-			return true
+			return packet.Lane == 0 // or it would depend on the lane that an offer draws
 		}
 		w.send(to, from.Key, &peer.Confirm{Leader: to})
 		ask, asks := peer.DecodeAs[*peer.Ask](packet.Body)

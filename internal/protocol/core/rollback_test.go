@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
-	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -88,6 +87,7 @@ func TestWholeRestart(t *testing.T) {
 			w.start(n)
 			w.run(45 * time.Second)
 		}
+		w.run(3 * time.Hour)
 		w.mustHaveKey(far, old)
 		w.pass = nil
 		w.run(time.Minute)
@@ -119,18 +119,19 @@ func TestWholeRestart(t *testing.T) {
 			}
 		})
 	}
-	for left, wait := range map[time.Duration]time.Duration{3 * time.Hour: 5 * time.Minute, 4 * time.Minute: 2 * time.Minute} {
-		t.Run("DeadNeighbour/"+left.String(), func(t *testing.T) {
+	for _, away := range []time.Duration{10 * time.Minute, 4 * time.Hour} {
+		t.Run("DeadNeighbour/"+away.String(), func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 1)
-			near, before := w.nodes[:seats], w.status(w.nodes[0])
-			expiry := timer.Earlier(before.Expiry, w.status(w.nodes[seats]).Expiry)
+			near, before := w.nodes[:seats], w.status(w.nodes[0]).Ref
 			stop(w.nodes)
-			w.run(expiry.Sub(w.now) - left)
+			w.run(w.Params.Renewal)
 			w.startAll(near)
-			w.run(wait - 5*time.Second)
-			w.mustHaveKey(near, before.Ref)
-			if w.run(20 * time.Second); w.status(near[0]).Ref == before.Ref {
+			w.run(away)
+			w.mustHaveKey(near, before)
+			w.mustBeMembers(near, before.Prefix)
+			w.startAll(w.nodes[seats:])
+			if w.run(20 * time.Second); w.status(near[0]).Ref == before {
 				t.Error("the section still waits")
 			}
 		})

@@ -67,6 +67,7 @@ func newTurmoil(t *testing.T, seed uint64) *turmoil {
 	}
 	w.found(config)
 	stop(w.nodes[seats:])
+	w.downConfirm = true
 	u := &turmoil{network: w, random: rand.New(rand.NewPCG(seed, 1)), hostile: w.nodes[0], honest: w.nodes[1:seats]}
 	u.fetches, u.values, w.pass = map[uint64]*peer.Fetch{}, map[quorum.Hash][]byte{}, u.cheat
 	u.forkEvery = pick(u, []int{4, 12, math.MaxInt})

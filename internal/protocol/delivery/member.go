@@ -79,6 +79,10 @@ func (d *Member) Paused() bool {
 	return !serving || (d.Env.Now.Sub(d.servedSince) < d.Env.Timeout() && d.Atlas.Age(own.Key) < time.Minute)
 }
 
+// RetainedFor is how long a source keeps delivered mail. By then the destination has a later key, and a restore to before
+// that is no longer silent.
+func (d *Member) RetainedFor() time.Duration { return 2 * d.Env.Net.Params.Renewal }
+
 // IsPeer reports whether a node is another member of the section.
 func (d *Member) IsPeer(node quorum.PublicKey) bool {
 	return node != d.Env.Self.Key && d.Atlas.Own().Roster.Has(node)

@@ -6,6 +6,7 @@
 //   - reclaim.go and disown.go ask a source about mail whose certificate has expired.
 //   - forgotten.go answers a source that has forgotten its receipts.
 //   - lost.go notices mail that the section itself has lost, and sequel.go records what lies behind that.
+//   - refill.go fetches such mail from its sources, after a restore.
 package inbox
 
 import (
@@ -22,6 +23,7 @@ import (
 // Inbox is one node's work for the parcels that reach its section.
 type Inbox struct {
 	*delivery.Member
+	Refill *Refill
 
 	arrived    map[parcelName]*arrival
 	cache      *quota.Pool[quorum.PublicKey]
@@ -43,6 +45,7 @@ func New(member *delivery.Member) *Inbox {
 		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
 		gaps: map[mail.Stream]*gap{}, extending: map[mail.Stream]func(){},
 	}
+	in.Refill = &Refill{Member: member, reclaim: in.reclaim}
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
 	return in
 }

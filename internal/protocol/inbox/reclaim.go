@@ -67,6 +67,7 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 			return
 		}
 		in.translate(a)
+		in.Refill.certified(a)
 		in.Repair.Orphans.Reclaimed(a)
 		if in.Repair.Orphans.AwaitsReceipt(a.Stream) {
 			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)

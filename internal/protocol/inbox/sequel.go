@@ -130,6 +130,7 @@ func (in *Inbox) translate(a *mail.Attestation) {
 
 func (in *Inbox) takeOwn(certificate *mail.Attestation) {
 	if certificate != nil {
+		in.Refill.certified(certificate)
 		in.Repair.Orphans.Reclaimed(certificate)
 	}
 }

@@ -8,6 +8,7 @@ const (
 	Entries  = 's' // each box's marks and evidence, by slot
 	Bodies   = 'b' // messages, by slot and number
 	Kept     = 'k' // messages and attestations that only some version of the state names, by slot and position
+	Retained = 'r' // messages that other sections have lately given receipts for, by time
 	Nodes    = 't' // of the Merkle trees of those versions, by hash
 	Pasts    = 'p' // the sum of the outboxes that have had a receipt, by sender and recipient
 	Censuses = 'n' // by hash

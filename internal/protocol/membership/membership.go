@@ -210,7 +210,10 @@ func (m *Membership) tick() {
 	}
 	m.Recovery.Counters.Refresh(m.Health.Peers())
 	m.requestRenewal()
-	m.trust.Tick()
+	partner, greeted := m.trust.Tick()
+	if greeted {
+		m.Recovery.Deposits.Leave(partner)
+	}
 	m.door.Forget()
 	// Only time in which this node can sign counts against the members that do not.
 	_, serving := m.atlas.Serving()

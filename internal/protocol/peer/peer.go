@@ -90,6 +90,8 @@ var kinds = []Message{
 	&Announce{},
 	// Members on rival keys.
 	&Line{},
+	// Sections that have been restored.
+	&Deposit{}, &CheckKey{}, &AskRetained{}, &Retained{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -129,6 +129,15 @@ func (m *Marked) Code(c *wire.Coder) {
 	c.Bool(&m.Back)
 }
 
+// Deposit is Marked between neighbouring sections.
+type Deposit Marked
+
+// Code implements the canonical encoding.
+func (m *Deposit) Code(c *wire.Coder) { (*Marked)(m).Code(c) }
+
+// CheckKey is a restarted member's question about its own section. Any Deposit of that member's precedes the Tell.
+type CheckKey struct{ Ask }
+
 // Bequest offers the mail of a member that sat under one key, and has been evicted, to a member of a later one.
 // If Taken is set, it says that all the unread mail in that tree is on the sender's disk, and will be in its report.
 type Bequest struct {

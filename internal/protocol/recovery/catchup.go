@@ -26,7 +26,8 @@ type CatchUp struct {
 
 func (c *CatchUp) begin() { c.survey = nil }
 
-func (c *CatchUp) start() {
+// start begins the survey. Clears is KeyCheck.clears.
+func (c *CatchUp) start(clears func(unheard quorum.Seats, vouchers int) bool) {
 	t, d := c.term, c.disk
 	need := t.Roster.Witnesses() // a reserve signs nothing under this key
 	if t.Member {
@@ -37,10 +38,19 @@ func (c *CatchUp) start() {
 		c.repair.Fence.Retire()
 	}
 	c.survey = c.repair.Surveys.CatchUp(need, restarted, func(s *repair.Survey) bool {
-		own := peer.Condition{Unsure: !d.fresh, Forgot: d.standing.RolledBack}
-		return !c.quorumMayHide(s, own, func(peer.Condition) bool { return false })
+		cleared := !restarted || clears(c.sort(s, c.ownCondition(), never).unheard, c.checked(s))
+		return cleared && !c.quorumMayHide(s, c.ownCondition(), never)
 	})
 }
+
+func (c *CatchUp) ownCondition() peer.Condition {
+	return peer.Condition{Unsure: !c.disk.fresh, Forgot: c.disk.standing.RolledBack}
+}
+
+func never(peer.Condition) bool { return false }
+
+// copiedEnough reports whether only the KeyCheck can keep the node from catching up.
+func (c *CatchUp) copiedEnough() bool { return !c.quorumMayHide(c.survey, c.ownCondition(), never) }
 
 // Started reports whether the node has had to catch up in this term.
 func (c *CatchUp) Started() bool { return c.survey != nil }
@@ -99,12 +109,9 @@ func (d doubtful) hideQuorum(members quorum.Roster, fresh bool) bool {
 }
 
 // checked counts the members that have said that they have passed the KeyCheck.
-func (c *CatchUp) checked() (count int) {
-	if c.survey == nil {
-		return 0
-	}
+func (c *CatchUp) checked(s *repair.Survey) (count int) {
 	for _, member := range c.term.Roster {
-		if said, heard := c.survey.Heard(member); heard && !said.Unchecked {
+		if said, heard := s.Heard(member); heard && !said.Unchecked {
 			count++
 		}
 	}
@@ -114,6 +121,6 @@ func (c *CatchUp) checked() (count int) {
 // Awaited returns the members that keep a node in some condition from catching up: those that it has not heard or,
 // if it has heard all, those that were rolled back.
 func (c *CatchUp) Awaited(own peer.Condition) quorum.Seats {
-	d := c.sort(c.survey, own, func(peer.Condition) bool { return false })
+	d := c.sort(c.survey, own, never)
 	return cmp.Or(d.unheard, d.rolledBack)
 }

@@ -31,7 +31,8 @@ type Counters struct {
 	run       uint64
 	written   peer.Mark
 	synced    *peer.Mark   // the last that the node has sent to itself, for the probes, which wait for no sync
-	inherited int64        // the value that the disk had at the start
+	started   int64        // the value that the disk had at the start
+	inherited int64        // that, or the last proof of a rollback
 	outlived  bool         // see Outlived
 	owed      []chain.Node // are to have a counter in this turn, though the node has no promise for them
 	peers     term.PerPeer[kept]
@@ -48,7 +49,7 @@ type kept struct {
 func NewCounters(e *env.Env) *Counters {
 	c := &Counters{env: e, peers: term.PerPeer[kept]{}}
 	kv.Load(e.Store, counterKey, &c.written)
-	c.run, c.inherited = e.Rand.Uint64(), c.written.At
+	c.run, c.started, c.inherited = e.Rand.Uint64(), c.written.At, c.written.At
 	return c
 }
 
@@ -87,7 +88,7 @@ func (c *Counters) advance(after int64) {
 // in its Ready.
 func (c *Counters) Incarnation() quorum.Hash { return c.env.Net.Digest("run", new(c.tagged(0, c.run))) }
 
-// Outlived reports whether the section has decided on a key with the node's Incarnation. No earlier run can have signed
+// Outlived reports whether the node has come to a key that was made with its Incarnation. No earlier run can have signed
 // under that key or a later one, so proof of a rollback no longer matters.
 func (c *Counters) Outlived() bool { return c.outlived }
 
@@ -158,13 +159,15 @@ func (c *Counters) Of(node quorum.PublicKey) *peer.Mark {
 	return nil
 }
 
+// outdates reports whether a counter is a genuine one of an earlier run's, and is later than some value.
+func (c *Counters) outdates(shown *peer.Mark, at int64) bool {
+	return shown.Run != c.run && shown.At > at && *shown == c.tagged(shown.At, shown.Run)
+}
+
 // Check takes a counter that is said to be this node's, or nil, and reports whether it proves a rollback.
 // The node's own counter then moves beyond it. Proof counts until the earlier runs are Outlived.
 func (c *Counters) Check(shown *peer.Mark) (rolledBack bool) {
-	if shown == nil || shown.Run == c.run || shown.At <= c.inherited {
-		return false
-	}
-	if *shown != c.tagged(shown.At, shown.Run) {
+	if shown == nil || !c.outdates(shown, c.inherited) {
 		return false
 	}
 	c.inherited = shown.At

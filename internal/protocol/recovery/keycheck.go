@@ -10,96 +10,175 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/term"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
-	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// KeyCheck keeps a section that has been rolled back whole from giving its key a second successor.
-// Its members cannot tell that from a power cut, but its neighbours hold its latest key.
+// KeyCheck tells a power cut of most of a section from its restore. The members cannot, but their neighbours hold the
+// section's latest key, and the members' Deposits.
 //
-// So a node that has restarted takes no part in a handover until one of these holds:
+// A node that has restarted takes no part in a handover, and needs every member to catch up, until one of these holds:
 //
-//   - over a third of the members that it caught up with had passed this check, or never needed it;
+//   - over a third of the members that it has copied had passed this check, or never needed it;
 //   - a quorum of one neighbour's members knows no later key for the section, or the section has no neighbour;
 //   - the section has made a key since the check began;
-//   - its deadline has come;
-//   - the operator has told the node to go on without itself.
+//   - the operator has told the node to go on without itself, or the anchors' operators have ordered a rescue.
+//
+// No timer ends the wait. If a keeper shows that the disk is an old one, the neighbours' word counts only once the node
+// has caught up with all the members. A network's only member first waits for a founderCall.
 //
 // A neighbour's members answer as soon as they run, so sections that restart together do not wait for each other.
 // Each member starts with a different neighbour, so between them they ask all.
 type KeyCheck struct {
-	env   *env.Env
-	atlas *atlas.Atlas
-	trust *trust.Trust
-	term  *term.Term
+	term.Parts
+	disk     *Disk
+	deposits *Deposits
+	catchUp  *CatchUp
 
 	passed bool
 	began  time.Time
 	timer  env.Timer
-	turn   int       // the index of the neighbour to ask next
-	key    chain.Ref // that the question is about
-	id     uint64    // of the question
+	turn   int // the index of the neighbour to ask next
+	warned bool
+	question
+}
+
+// question is the check under one key.
+type question struct {
+	key    chain.Ref
+	id     uint64    // zero until it has been asked
+	synced bool      // the node has caught up under that key
+	heard  time.Time // the first answer
 	// agreeing are the members of neighbours that know no later key.
 	agreeing map[quorum.PublicKey]bool
-	warned   bool
 }
 
 // Passed reports whether the node may take part in a handover.
-func (c *KeyCheck) Passed() bool { return c.passed }
+// The successor of an expired key counts only by the anchors' operators' word, so it may be agreed on in any case.
+func (c *KeyCheck) Passed() bool { return c.passed || !c.Atlas.Live(c.Atlas.Own().Key) }
 
-// begin starts the check under a key with which the node has just caught up.
-// Vouchers is how many of the members have said that they have passed it.
-func (c *KeyCheck) begin(vouchers int) {
-	own := c.atlas.Own()
-	c.passed = c.passed || vouchers >= own.Roster.Witnesses()
-	if c.passed {
-		return
+// clears reports whether a node may catch up without some members, if so many others have passed the check.
+func (c *KeyCheck) clears(unheard quorum.Seats, vouchers int) bool {
+	if c.Passed() || vouchers >= c.Term.Roster.Witnesses() || c.overruled() {
+		return true
 	}
-	if c.began.IsZero() {
-		c.began, c.turn = c.env.Now, max(own.Roster.Seat(c.env.Self.Key), 0)
-	}
-	c.key, c.id, c.agreeing = own.Ref, c.env.Rand.Uint64(), map[quorum.PublicKey]bool{}
-	c.ask()
+	return (unheard == 0 || len(c.Atlas.Neighbours()) == 0) && !c.awaitsCall()
 }
 
-// ask ends the check if it can, and otherwise asks the next neighbour.
-func (c *KeyCheck) ask() {
-	own, neighbours, params := c.atlas.Own(), c.atlas.Neighbours(), &c.env.Net.Params
-	if c.passed || own.Ref != c.key {
-		return // it begins again under the new key
-	}
-	deadline := c.deadline()
-	if c.confirmed() || own.Birth.After(c.began.Add(params.Skew)) || c.env.Now.After(deadline) {
-		c.passed = true
+// prepare is for a member that is catching up. It begins to ask if it has copied enough, and is still not cleared.
+func (c *KeyCheck) prepare() {
+	if c.passed || !c.Term.Member || c.Term.Phase != term.CatchingUp {
 		return
 	}
-	if !c.warned && c.env.Now.Sub(c.began) >= StrandedAfter {
-		c.warned = true
-		c.env.Log.Warn("the whole section has restarted, so it makes no new key until a neighbouring section answers",
-			"at_latest", deadline)
-	}
-	question := &peer.Ask{
-		ID: c.id, Address: c.atlas.Home(), Known: c.atlas.Known(own.Prefix), Revision: c.env.Net.LatestID(),
-	}
-	for _, member := range neighbours[c.turn%len(neighbours)].Members {
-		if !c.agreeing[member.Key] {
-			c.env.Send(member.Contact, question)
+	c.Env.Set(&c.timer, c.Env.Timeout()/2, func() {
+		if c.Term.Phase != term.CatchingUp || !c.catchUp.copiedEnough() {
+			c.prepare()
+			return
 		}
-	}
-	c.turn++
-	c.env.Set(&c.timer, 2*c.env.Timeout(), func() {
+		c.turnToKey()
 		c.ask()
-		if c.passed {
-			c.term.Stir()
-		}
 	})
 }
 
-// confirmed reports whether a quorum of one neighbour's members knows no later key, or there is no neighbour.
+// caughtUp is for a node that has caught up. Vouchers is how many of the members have passed the check.
+func (c *KeyCheck) caughtUp(vouchers int) {
+	c.passed = c.passed || vouchers >= c.Term.Roster.Witnesses()
+	if !c.passed {
+		c.turnToKey()
+		c.synced = true
+		c.ask()
+	}
+}
+
+func (c *KeyCheck) turnToKey() {
+	own := c.Atlas.Own()
+	if c.began.IsZero() {
+		c.began, c.turn = c.Env.Now, max(own.Roster.Seat(c.Env.Self.Key), 0)
+	}
+	if c.key != own.Ref {
+		c.question = question{key: own.Ref, agreeing: map[quorum.PublicKey]bool{}}
+	}
+}
+
+// ask ends the check if it can, and otherwise asks the keepers and the next neighbour.
+func (c *KeyCheck) ask() {
+	own, neighbours := c.Atlas.Own(), c.Atlas.Neighbours()
+	if c.passed || own.Ref != c.key {
+		return // it begins again under the new key
+	}
+	if c.id == 0 {
+		c.id = c.Env.Rand.Uint64()
+	}
+	renewed := c.deposits.counters.outlived || own.Birth.After(c.began.Add(c.Env.Net.Params.Skew))
+	if c.confirmed() || c.overruled() || renewed {
+		c.pass()
+		return
+	}
+	if c.Passed() {
+		c.wake()
+	}
+	if !c.warned && c.Env.Now.Sub(c.began) >= StrandedAfter && !c.answered() {
+		c.warned = true
+		c.Env.Log.Warn("most of the section has restarted, so it waits until a neighbouring section confirms its key")
+	}
+	check := &peer.CheckKey{Ask: peer.Ask{
+		ID: c.id, Address: c.Atlas.Home(), Known: c.Atlas.Known(own.Prefix), Revision: c.Env.Net.LatestID(),
+	}}
+	for i := range neighbours {
+		for _, member := range c.toAsk(&neighbours[i], i == c.turn%len(neighbours)) {
+			c.Env.Send(member, check)
+		}
+	}
+	c.turn++
+	c.Env.Set(&c.timer, 2*c.Env.Timeout(), c.ask)
+}
+
+// toAsk returns the keeper in a neighbour, or all its members, as far as they have yet to agree.
+func (c *KeyCheck) toAsk(neighbour *atlas.Section, all bool) (members []chain.Contact) {
+	if len(neighbour.Members) == 0 {
+		return nil
+	}
+	keeper := c.Trust.Partner(neighbour)
+	for _, member := range neighbour.Members {
+		if !c.agreeing[member.Key] && (all || member.Key == keeper.Key) {
+			members = append(members, member.Contact)
+		}
+	}
+	return members
+}
+
+func (c *KeyCheck) pass() {
+	c.passed = true
+	c.wake()
+}
+
+func (c *KeyCheck) wake() {
+	c.Term.Stir()
+	c.Repair.Recount()
+}
+
+func (c *KeyCheck) overruled() bool {
+	return c.disk.waived(c.Env.Self.Key) || c.disk.lost == c.Term.Ref
+}
+
+// confirmed reports whether the network's word ends the check.
 // That can come true without a further answer, when the node learns of a neighbour's next key.
 func (c *KeyCheck) confirmed() bool {
-	neighbours := c.atlas.Neighbours()
-	return len(neighbours) == 0 || slices.ContainsFunc(neighbours, func(neighbour atlas.Section) bool {
+	neighbours := c.Atlas.Neighbours()
+	if len(neighbours) == 0 {
+		return !c.awaitsCall()
+	}
+	if c.synced {
+		return c.answered()
+	}
+	_, restored := c.deposits.RestoredTo()
+	silent := slices.ContainsFunc(neighbours, func(n atlas.Section) bool { return len(c.toAsk(&n, false)) > 0 })
+	keepersHeard := !silent || c.Env.Now.Sub(c.heard).Abs() >= c.Env.Timeout() // one that is down must not hold up the section
+	return c.answered() && keepersHeard && !restored
+}
+
+// answered reports whether a quorum of one neighbour's members knows no later key.
+func (c *KeyCheck) answered() bool {
+	return slices.ContainsFunc(c.Atlas.Neighbours(), func(neighbour atlas.Section) bool {
 		count := 0
 		for _, member := range neighbour.Roster {
 			if c.agreeing[member] {
@@ -110,34 +189,32 @@ func (c *KeyCheck) confirmed() bool {
 	})
 }
 
-// deadline is a twelfth of the renewal interval after the check began, since a section must outlive its neighbours.
-// It comes no later than halfway to the expiry of the section's key, or of the last of its neighbours' keys.
-// So a section neither expires while it waits, nor waits for neighbours that have long been down.
-func (c *KeyCheck) deadline() time.Time {
-	var last time.Time
-	for _, neighbour := range c.atlas.Neighbours() {
-		last = timer.Later(last, neighbour.Expiry(c.env.Net))
-	}
-	expiry := timer.Earlier(last, c.atlas.Own().Expiry(c.env.Net))
-	wait := min(c.env.Net.Params.Renewal/12, expiry.Sub(c.began)/2)
-	return c.began.Add(max(wait, StrandedAfter))
+// awaitsCall reports whether the node is a network's only member, and has just started from a disk so old that the
+// network may have grown and evicted it since.
+func (c *KeyCheck) awaitsCall() bool {
+	own, started := c.Atlas.Own(), c.disk.started
+	written := timer.Later(time.UnixMilli(c.deposits.counters.started), own.Birth)
+	alone := len(own.Roster) == 1 && own.Prefix.Len() == 0
+	return alone && started.Sub(written) > c.Env.Net.Params.Silence && c.Env.Now.Sub(started).Abs() < callWait
 }
 
 // Tell takes a neighbour's answer.
 func (c *KeyCheck) Tell(from quorum.PublicKey, answer *peer.Tell) {
-	if c.passed || answer.ID != c.id || c.atlas.Own().Ref != c.key {
+	if c.passed || answer.ID != c.id || c.Atlas.Own().Ref != c.key {
 		return
 	}
-	if !slices.ContainsFunc(c.atlas.Neighbours(), func(n atlas.Section) bool { return n.Roster.Has(from) }) {
+	if c.id == 0 || !c.deposits.neighbour(from) {
 		return
 	}
 	if answer.Key.Generation > c.key.Generation {
-		c.trust.Await(answer.Key, from, func() {})
+		c.Trust.Await(answer.Key, from, func() {})
 		return
+	}
+	if len(c.agreeing) == 0 {
+		c.heard = c.Env.Now
 	}
 	c.agreeing[from] = true
 	if c.confirmed() {
-		c.passed = true
-		c.term.Stir()
+		c.pass()
 	}
 }

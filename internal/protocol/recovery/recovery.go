@@ -5,7 +5,7 @@
 //
 //	CatchUp    it holds all that a quorum may have signed
 //	VoteCheck  it cannot have sealed its key, or voted on the successor
-//	KeyCheck   its key is the section's latest
+//	KeyCheck   its key is the section's latest, and the section has not been restored
 //
 // Counters may prove at any time that the disk was rolled back. The node then signs no more mail under any key that it
 // may have signed under, and Rollback has the section make a new key. Renewals grants the other members that.
@@ -36,6 +36,7 @@ const StrandedAfter = 10 * time.Second
 type Recovery struct {
 	Disk      *Disk
 	Counters  *Counters
+	Deposits  *Deposits
 	CatchUp   *CatchUp
 	VoteCheck *VoteCheck
 	KeyCheck  *KeyCheck
@@ -52,11 +53,14 @@ type Recovery struct {
 
 // New starts a node's recovery. Attained is the generation that was kept outside the store, or nil.
 func New(p term.Parts, disk *Disk, counters *Counters, detector *health.Detector, attained *uint64) *Recovery {
+	(&founderCall{env: p.Env, atlas: p.Atlas, trust: p.Trust}).start()
+	deposits := &Deposits{env: p.Env, atlas: p.Atlas, counters: counters}
+	catchUp := &CatchUp{env: p.Env, repair: p.Repair, term: p.Term, disk: disk}
 	return &Recovery{
-		Disk: disk, Counters: counters,
-		CatchUp:   &CatchUp{env: p.Env, repair: p.Repair, term: p.Term, disk: disk},
+		Disk: disk, Counters: counters, Deposits: deposits,
+		CatchUp:   catchUp,
 		VoteCheck: &VoteCheck{env: p.Env, atlas: p.Atlas, repair: p.Repair, term: p.Term, disk: disk, health: detector},
-		KeyCheck:  &KeyCheck{env: p.Env, atlas: p.Atlas, trust: p.Trust, term: p.Term, passed: disk.fresh},
+		KeyCheck:  &KeyCheck{Parts: p, disk: disk, deposits: deposits, catchUp: catchUp, passed: disk.fresh},
 		Rollback: &Rollback{
 			env: p.Env, repair: p.Repair, standing: p.Standing, term: p.Term,
 			disk: disk, counters: counters, health: detector,
@@ -80,6 +84,7 @@ func (r *Recovery) Begin() {
 // Follow takes the peers of a new census.
 func (r *Recovery) Follow(peers []chain.Node) {
 	r.Counters.Follow(peers)
+	r.Deposits.prune()
 	r.Renewals.peers.Follow(peers)
 }
 
@@ -95,7 +100,8 @@ func (r *Recovery) Start() {
 		r.Disk.NoteRollback()
 		r.standing.Save()
 	}
-	r.CatchUp.start()
+	r.KeyCheck.prepare()
+	r.CatchUp.start(r.KeyCheck.clears)
 }
 
 // CaughtUp is for a node that is about to activate. If a quorum may have decided on the key's successor, the node may
@@ -104,11 +110,7 @@ func (r *Recovery) CaughtUp() {
 	d, decided := r.Disk, func(c peer.Condition) bool { return c.Decided }
 	d.current = d.current || d.fresh || !r.CatchUp.quorumMayHide(r.CatchUp.survey, r.Condition(), decided)
 
-	vouchers := r.CatchUp.checked()
-	if d.waived(r.env.Self.Key) {
-		vouchers = len(r.term.Roster)
-	}
-	r.KeyCheck.begin(vouchers)
+	r.KeyCheck.caughtUp(r.CatchUp.checked(r.CatchUp.survey))
 }
 
 // CheckVotes starts the VoteCheck at a member that has just caught up after a restart.
@@ -142,7 +144,7 @@ func (r *Recovery) Attained() *uint64 { return r.attainment.update(r.term, r.sta
 func (r *Recovery) Condition() peer.Condition {
 	t, s := r.term, r.standing
 	c := peer.Condition{
-		Unsure: !r.Disk.Verified() || r.VoteCheck.Pending(), Forgot: s.RolledBack, Unchecked: !r.KeyCheck.Passed(),
+		Unsure: !r.Disk.Verified() || r.VoteCheck.Pending(), Forgot: s.RolledBack, Unchecked: !r.KeyCheck.passed,
 		Requested: s.Requested, Sealed: s.Frozen != nil,
 	}
 	// The operator's word is for one catching up, and not for all that the named members may sign later.

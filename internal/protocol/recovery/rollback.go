@@ -33,9 +33,13 @@ type Rollback struct {
 
 	survey  *repair.Survey // of all the others; nil unless the node has activated as rolled back in this term
 	sealing bool           // the member would seal, if it could report
+	made    quorum.Hash    // the last statement that was decided with the node's Incarnation
 }
 
-func (r *Rollback) begin() { r.survey, r.sealing = nil, false }
+func (r *Rollback) begin() {
+	r.survey, r.sealing = nil, false
+	r.counters.outlived = r.counters.outlived || slices.Contains(r.term.Origins, r.made)
+}
 
 // Start follows all the others until they have stopped signing mail.
 func (r *Rollback) Start() {
@@ -118,7 +122,7 @@ func (r *Rollback) NoteDecision(readies []peer.Ready) {
 	if !slices.ContainsFunc(readies, ours) {
 		return
 	}
-	r.counters.outlived = true
+	r.made = r.term.Decided.Digest(r.env.Net)
 	if r.standing.RolledBack {
 		r.disk.NoteNewest()
 	}

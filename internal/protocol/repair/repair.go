@@ -130,6 +130,9 @@ func (r *Repair) GoWithout(members []quorum.PublicKey, told time.Time) {
 	r.Without, r.Told, r.ended = members, told, true
 }
 
+// Recount has the surveys that are running counted again.
+func (r *Repair) Recount() { r.ended = true }
+
 // Ended reports whether the next Flush will have something to report.
 func (r *Repair) Ended() bool { return r.ended }
 

@@ -176,6 +176,9 @@ func (l *Ledger) release(slot Slot, e *Entry, to mail.Position) {
 		number := before + 1
 		m, hash, _ := l.Bodies.get(slot, number)
 		e.Bytes -= int64(Size(&m))
+		if e.Box == mail.Outbox && onChain {
+			l.Retained.keep(&m)
+		}
 		if e.Box == mail.Inbox && number == to.Number {
 			e.Rivals = mail.Headers(m)
 		}

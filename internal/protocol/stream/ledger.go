@@ -32,6 +32,7 @@ type Ledger struct {
 	Closure    Closure
 	Signatures Signatures
 	Sequels    Sequels
+	Retained   Retained
 
 	unverified map[Slot]mail.Box
 	trimAt     []byte // the key at which Trim goes on
@@ -49,6 +50,7 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 	}
 	l.Versions.open(store, &l.entries, &l.Bodies)
 	l.Closure, l.Bodies = openClosure(n, store), openBodies(store)
+	l.Retained = openRetained(store)
 	l.Records = Records{store, &l.entries, &l.Bodies}
 	l.Signatures = Signatures{net: n, entries: &l.entries}
 	l.Sequels = Sequels{&l.entries, &l.Bodies, map[mail.Stream][]mail.Position{}}

@@ -168,7 +168,7 @@ func (fr *fetcher) need(w want, again func(*fetch)) {
 	}
 	if !running {
 		fr.attempt(f)
-	} else if f.idling() && fr.inRoster(w.hint) && w.hint != fr.env.Self.Key && !slices.Contains(f.prompted, w.hint) {
+	} else if fr.prompts(f, w.hint) && w.hint != fr.env.Self.Key && !slices.Contains(f.prompted, w.hint) {
 		f.prompted = append(f.prompted, w.hint)
 		ask := fr.question(f, w.place, w.scope)
 		ask.Forward = true // it may hold the key without a trail
@@ -234,6 +234,14 @@ func (fr *fetcher) takePlace(f *fetch, s searcher) bool {
 
 // idling reports whether a fetch is past its first attempt, and is not following a chain.
 func (f *fetch) idling() bool { return f.attempt > 0 && f.pages == 0 && !f.delegated }
+
+// prompts reports whether a hint is worth asking out of turn. A lone member has no source but those who call it.
+func (fr *fetcher) prompts(f *fetch, hint quorum.PublicKey) bool {
+	if fr.inRoster(fr.env.Self.Key) && len(fr.atlas.Own().Roster) == 1 {
+		return hint != Nobody
+	}
+	return f.idling() && fr.inRoster(hint)
+}
 
 // crowded reports whether there is no room for the message being handled to wait on a fetch.
 func (fr *fetcher) crowded(f *fetch) bool {

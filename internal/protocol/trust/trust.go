@@ -183,9 +183,10 @@ func (t *Trust) NewHello(answer bool) *peer.Hello {
 
 // Tick checks on one followed section, so that news lost to a fault is found.
 // Between them, a section's nodes check on each neighbour every few seconds.
-func (t *Trust) Tick() {
+// It returns the Partner that it has greeted, if any.
+func (t *Trust) Tick() (partner chain.Contact, greeted bool) {
 	if !t.atlas.Settled() {
-		return
+		return partner, false
 	}
 	t.follow()
 	t.archive.planPruning()
@@ -196,16 +197,23 @@ func (t *Trust) Tick() {
 	t.turn++
 	key := followed[t.turn%len(followed)]
 	section := t.atlas.Section(key)
-	tellsUs := func(member chain.Node) bool { return Rank(section.Roster, member.Key, t.env.Self.Key) == 0 }
 	if place, ok := t.place(key); ok && t.atlas.Overdue(key.Key) {
 		t.fetcher.poll(place, nil) // those we know there may all be gone
 		if to, ok := t.env.Pick(section.Nodes()); ok {
 			t.env.Send(to, t.NewHello(true)) // or a former reserve may be the only way in, and know no way here
 		}
 	} else if len(section.Members) > 0 && !key.Prefix.Overlaps(t.atlas.Own().Prefix) {
-		// The one that brings this node its section's news, since the two are connected already.
-		t.env.Send(section.Members[max(slices.IndexFunc(section.Members, tellsUs), 0)].Contact, t.NewHello(true))
+		partner, greeted = t.Partner(&section), true
+		t.env.Send(partner, t.NewHello(true))
 	}
+	return partner, greeted
+}
+
+// Partner returns the member of a neighbour that brings this node its section's news, so that the two are connected
+// already. Some member must be known.
+func (t *Trust) Partner(neighbour *atlas.Section) chain.Contact {
+	tellsUs := func(member chain.Node) bool { return Rank(neighbour.Roster, member.Key, t.env.Self.Key) == 0 }
+	return neighbour.Members[max(slices.IndexFunc(neighbour.Members, tellsUs), 0)].Contact
 }
 
 // Ask answers a peer's question. A peer that names an unknown revision is greeted, so that it offers the revision:

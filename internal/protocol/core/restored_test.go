@@ -1,0 +1,173 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// The only holder of a letter is cut off, and all its fellows that could show the restore have been restored too.
+func TestNeighboursTellARestoreFromAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, age := range []time.Duration{20 * time.Second, 25 * time.Second, 30 * time.Second, 10 * time.Minute} {
+		for _, neighbour := range []string{"Up", "Restarts", "ReturnsLate"} {
+			t.Run(fmt.Sprint(age, "/", neighbour), func(t *testing.T) {
+				t.Parallel()
+				r := restoringIn(restoringNetwork(t, 1, 7), 6, 1)
+				near := r.nodes[:7]
+				r.snapshot()
+				r.run(age)
+				r.receiptWithoutTheAbsent() // which takes 12 s
+				r.cut = r.holders
+				if neighbour != "Up" {
+					stop(near)
+				}
+				r.comeBack(true)
+				if neighbour == "ReturnsLate" {
+					r.run(10 * time.Minute)
+					r.mustDenyNothing()
+				}
+				r.revive()
+				r.mustDenyNothing()
+				r.run(time.Minute)
+				r.mustDenyNothing()
+				r.mustWaitFor(r.forgetful, r.holders)
+
+				r.cut = nil
+				r.run(time.Minute)
+				if letters, complete := r.drain(r.forgetful[0]); letters != 1 || !complete {
+					t.Errorf("once the holder is back a drain has %d letters, and is complete: %v", letters, complete)
+				}
+			})
+		}
+	}
+}
+
+func (r *restoring) mustDenyNothing() {
+	r.Helper()
+	if count := r.emptyMailbox(); count > 0 {
+		r.Fatalf("%d members deny a letter that has a receipt", count)
+	}
+}
+
+func TestAPowerCutBesideDeadMembersOfBothSectionsStopsNeither(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	w.run(time.Minute)
+	stop(w.nodes)
+	w.startAll(w.nodes[:6])
+	w.startAll(w.nodes[7:13])
+	w.run(10 * time.Second)
+	w.must("a letter", w.sendOnce(0))
+}
+
+// restoreLast restores the last section to a minute before something was done.
+func (w *network) restoreLast(done func()) []*node {
+	last, backups := w.nodes[len(w.nodes)-seats:], map[*node]*kv.Memory{}
+	for _, n := range last {
+		backups[n] = n.store.Clone()
+	}
+	done()
+	w.run(time.Minute)
+	for _, n := range last {
+		n.machine, n.store = nil, backups[n]
+	}
+	w.startAll(last)
+	return last
+}
+
+func TestSourcesRefillASectionThatWasRestoredWhole(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		depth, streams, windows, size int
+		meanwhile                     func(*network)
+	}{
+		"Neighbour":      {1, 1, 1, 10, nil},
+		"Distant":        {2, 3, 1, 10, nil},
+		"LongStream":     {1, 1, 2, 2000, nil},
+		"SourceRestarts": {1, 1, 1, 10, func(w *network) { w.startAll(w.nodes[:seats]) }},
+		"SourceIsDown": {2, 1, 1, 10, func(w *network) {
+			stop(w.nodes[:seats])
+			w.run(10 * time.Minute)
+			w.revive()
+		}},
+		"AMemberOfTheSourceLies": {1, 1, 1, 10, func(w *network) {
+			w.lie(w.nodes[:1], func(m peer.Message) {
+				if page, ok := m.(*peer.Retained); ok && len(page.Messages) > 1 {
+					page.Messages[1].Payload = []byte("forged")
+				}
+			})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, sent := newNetwork(t, c.depth), 0
+			send := func(s *writer, count int) {
+				id := w.call(w.nodes[0], call.Send{Messages: s.write(count, c.size)})
+				w.run(5 * time.Second)
+				w.must("the letters", w.outcome(id))
+				sent += count
+			}
+			writers := make([]writer, c.streams)
+			for i := range writers {
+				writers[i] = w.writer(byte(i))
+			}
+			send(&writers[0], 1)
+			w.run(time.Minute)
+			last := w.restoreLast(func() {
+				for i := range c.streams * c.windows {
+					send(&writers[i%c.streams], min(3+(c.windows-1)*200, mail.Window))
+				}
+			})
+			if c.meanwhile != nil {
+				c.meanwhile(w)
+			}
+			w.run(time.Minute)
+			for _, n := range last {
+				if letters, complete := w.drain(n); letters != sent || !complete {
+					t.Errorf("%s has %d letters of %d, and its drain is complete: %v", n.Endpoint, letters, sent, complete)
+				}
+			}
+			send(&writers[0], 1)
+		})
+	}
+}
+
+func retainedBy(n *node) (size int) {
+	n.store.Scan(kv.Key(kv.Retained), kv.Beyond(kv.Key(kv.Retained)), func(_, value []byte) bool {
+		size += len(value)
+		return true
+	})
+	return size
+}
+
+func TestRetainedMailIsBoundedAndOnlyForItsSection(t *testing.T) {
+	t.Parallel()
+	const disk = 64 << 20
+	w := newNetwork(t, 2)
+	source, member, other, s := w.nodes[1], w.nodes[3*seats], w.nodes[seats], w.writer(0)
+	w.startWith(source, core.Config{DiskBytes: disk})
+	w.run(5 * time.Second)
+	for range 20 {
+		w.must("a letter", w.try(s.write(1, 60_000)))
+	}
+	if size := retainedBy(source); size == 0 || size > disk/128 {
+		t.Errorf("the source retains %d bytes", size)
+	}
+	given := func(asker, under *node) bool {
+		pages := only[*peer.Retained](w.tell(source, asker.Key, &peer.AskRetained{Key: w.status(under).Ref}))
+		return len(pages) > 0 && len(pages[0].Messages) > 0
+	}
+	if !given(member, member) || given(other, member) || given(other, other) {
+		t.Error("the mail does not go to just the members of its destination")
+	}
+	if w.run(2*w.Params.Renewal + time.Minute); retainedBy(source) > 0 {
+		t.Error("the source still retains the mail")
+	}
+}

@@ -1,0 +1,109 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// pageReads is how many messages one Page looks at, so that a turn stays short.
+const pageReads = 4 * batch
+
+// Retained is the log of the messages that other sections have lately given receipts for. A section that has been
+// restored gets its lost mail back from there. The log is no part of the section's state, and no promise rests on it.
+//
+// A message lies under its cursor, which is about when it was released in nanoseconds, and its recipient.
+type Retained struct {
+	store kv.Store
+
+	own         address.Prefix // whose mail is not kept, since it would be restored with the log
+	size, limit int64
+	first, next uint64 // no message has a cursor before the first
+}
+
+func retainedKey(cursor uint64) []byte {
+	return kv.Key(kv.Retained, binary.BigEndian.AppendUint64(nil, cursor))
+}
+
+func parseRetained(key []byte) (cursor uint64, recipient address.Address) {
+	return binary.BigEndian.Uint64(key[1:]), address.Address(key[1+8:])
+}
+
+// CursorAt returns the cursor of the first message that was released at some time, by the last call of Bound.
+func CursorAt(at time.Time) uint64 { return uint64(max(at.UnixNano(), 0)) }
+
+func openRetained(store kv.Store) Retained {
+	r := Retained{store: store}
+	r.scan(0, func(key, value []byte) bool {
+		cursor, _ := parseRetained(key)
+		r.size, r.next = r.size+int64(len(key)+len(value)), cursor+1
+		return true
+	})
+	return r
+}
+
+func (r *Retained) scan(from uint64, visit func(key, value []byte) bool) {
+	r.store.Scan(retainedKey(max(from, r.first)), kv.Beyond(kv.Key(kv.Retained)), visit)
+}
+
+// Bound sets the time, the node's section and the log's size, and drops some of the messages that are past an age.
+// Until it is called, nothing is kept.
+func (r *Retained) Bound(now time.Time, own address.Prefix, limit int64, age time.Duration) {
+	r.next, r.own, r.limit = max(r.next, CursorAt(now)), own, limit
+	r.drop(CursorAt(now.Add(-age)))
+}
+
+// drop deletes a batch of the oldest messages, as far as they are before a cursor or beyond the limit.
+func (r *Retained) drop(before uint64) {
+	if r.size == 0 || r.size <= r.limit && r.first >= before {
+		return
+	}
+	var old [][]byte
+	r.scan(0, func(key, value []byte) bool {
+		r.first, _ = parseRetained(key)
+		if r.size <= r.limit && r.first >= before {
+			return false
+		}
+		old, r.size = append(old, bytes.Clone(key)), r.size-int64(len(key)+len(value))
+		return len(old) < batch
+	})
+	for _, key := range old {
+		r.store.Delete(key)
+	}
+}
+
+func (r *Retained) keep(m *mail.Message) {
+	if r.limit == 0 || r.own.Contains(m.Stream.Recipient) {
+		return
+	}
+	key, value := append(retainedKey(r.next), m.Stream.Recipient[:]...), wire.Encode(m)
+	r.store.Put(key, value)
+	r.size, r.next = r.size+int64(len(key)+len(value)), r.next+1
+	r.drop(0)
+}
+
+// Page returns the messages for a section from a cursor on, until they pass a size. It also returns the cursor at which
+// to go on, or zero at the end.
+func (r *Retained) Page(section address.Prefix, from uint64, size int) (page []mail.Message, next uint64) {
+	reads := 0
+	r.scan(from, func(key, value []byte) bool {
+		cursor, recipient := parseRetained(key)
+		if size <= 0 || len(page) == MaxRun || reads == pageReads {
+			next = cursor
+			return false
+		}
+		reads++
+		if section.Contains(recipient) {
+			var m mail.Message
+			decode(bytes.Clone(value), &m)
+			page, size = append(page, m), size-Size(&m)
+		}
+		return true
+	})
+	return page, next
+}
