@@ -20,19 +20,19 @@ func (c *Client) ReceiptFrom(ctx context.Context, stream mail.Stream, number uin
 	if err != nil {
 		return found, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ask := func(ctx context.Context, _ chain.Ref, member chain.Contact) (Delivery, error) {
-		d, _, err := c.receiptAt(ctx, member, call.Receipt{Stream: stream, Number: number})
+	ask := func(ctx context.Context, v *visit) (Delivery, error) {
+		d, _, err := c.receiptAt(ctx, v.member, call.Receipt{Stream: stream, Number: number})
 		if err != nil {
 			return Delivery{}, err
 		}
 		return Delivery{Receipt: *d.Receipt, Key: d.Key, At: time.Now()}, nil
 	}
-	err = atCensus(ctx, key.Ref, census, ask, func(_ quorum.PublicKey, d Delivery) bool {
+	all := newErrands(ctx, key, ask, func(_ quorum.PublicKey, d Delivery) bool {
 		found = d
 		return true
 	})
+	defer all.stop()
+	err = all.round(census, nil)
 	return found, err
 }
 

@@ -38,6 +38,29 @@ The first estimate charged the line with all the time to a certificate. Where th
 Now a large message needs only some room, which alone takes `TestASlowSectionDoesNotMakeLargeMailGoSingly` from 19 of 41 receipts in 30 s to all in 27 s.
 And the time after a member's `waiting` is the section's, up to three quarters of the whole. That changes nothing in the test, but seed 700196 passed only with both.
 
+## Many streams
+
+Letters were not all that grows. So do a reader's cursors (41 bytes a stream), its acknowledgements (220), its questions (72) and a listing (110), and most of those go to or come from every member.
+Each had a fixed time, after which the same bytes went to further members ([HG7](bugs/HG7.md), [HG8](bugs/HG8.md), [HG9](bugs/HG9.md), [HG39](bugs/HG39.md)).
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts alone | Not built. A node gives a request 30 s, and 24 requests of 41 KB that share the line need 31. |
+| One call at a time, always | Not built. A fast line would pay a round trip for each member, and 15 s for each silent one at 10,000 streams. |
+| A digest in place of the cursors | Not built. It changes the API and its transcripts, and while mail flows no two members have the same sum. It alone would make a request's size constant. |
+| Calls take turns, by a measured rate | Chosen: `Pacer`. Only an answer whose signature covers the request measures the line, so no member can make it seem faster. A measurement holds for 10 s. |
+
+Whatever can be divided is also bounded: 256 acknowledgements, and pages of 64 KiB. Only a member's first request in a drain is no stall, and only steps that an honest member can have taken put a command's timeout off. Otherwise a section without a quorum would keep its clients for ever.
+
+| Real processes at 256 kbit/s upstream, one run each | Go | TypeScript |
+|---|---|---|
+| A new letter after 22,000 acknowledged streams | Under 1 s | |
+| A drain of 10,000 held streams, 25 members, 2 Mbit/s down | 659 s | 612 s |
+| A listing of 3,000 senders, 22 members, 256 kbit/s down | 235 s | 318 s |
+
+The first version passed the bugs' scripts, and failed in two ways with ten times their streams. Acknowledgements and cursors had separate accounts, and calls that were given up still left the kernel's buffer, so 8,000 acknowledgements were not stored in 300 s.
+They now share one `Pacer`, and acknowledgements go first. And a member's turn included the time of its request, so from 7,500 streams on each request bought one page.
+
 ## Closed ports
 
 Most members that cannot be dialled are down. If every client had those forwarded, each failure would load the living members. So a client turns to forwarders only when it reaches less than a quorum.

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/patience"
 )
 
 const mailboxHelp = `Show whose mail is waiting for an identity, and deal with it without downloading
@@ -40,13 +41,13 @@ func (a *app) mailboxCommand() *cobra.Command {
 	f.StringSliceVar(&m.reset, "reset", nil, "undo --block or --allow for these `senders`")
 	f.StringSliceVar(&m.discard, "discard", nil, "drop the waiting mail of these `senders`")
 	f.StringSliceVar(&m.discardExcept, "discard-except", nil, "drop the waiting mail of all but these `senders`")
-	f.DurationVar(&m.timeout, "timeout", time.Minute, "how long to wait for the section")
+	f.DurationVar(&m.timeout, "timeout", time.Minute, "how long to wait for the section without progress")
 	cmd.MarkFlagsMutuallyExclusive("discard", "discard-except")
 	cmd.ValidArgsFunction = m.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()
-		ctx, cancel := context.WithTimeout(ctx, m.timeout)
+		ctx, cancel := patience.WithTimeout(ctx, m.timeout)
 		defer cancel()
 		return m.run(ctx, append(args, ownName)[0])
 	}

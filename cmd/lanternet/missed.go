@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -101,7 +102,7 @@ func (m *missedMail) finish(ctx context.Context, drained, strict bool) error {
 	if drained {
 		limit = missedEvery
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := patience.WithTimeout(ctx, limit)
 	defer cancel()
 	total, err := m.check(ctx)
 	if err != nil {
@@ -134,7 +135,7 @@ func (m *missedMail) watch(ctx context.Context) (stop func()) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		for ctx.Err() == nil {
-			turn, over := context.WithTimeout(ctx, missedEvery)
+			turn, over := patience.WithTimeout(ctx, missedEvery)
 			_, _ = m.check(turn) // the next turn tries again
 			<-turn.Done()
 			over()

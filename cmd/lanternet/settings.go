@@ -77,7 +77,7 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.admin, "admin", "127.0.0.1:"+adminPort, "loopback `address` for metrics and health, or \"off\"")
 	f.StringArrayVar(&s.seeds, "seed", nil, "a node to join through, besides the anchors, as `key@host:port`; may be repeated")
 	f.StringVar(&s.disk, "disk", "", "`size` of all stored mail, such as 20GB (default 8GiB)")
-	f.StringVar(&s.mailbox, "mailbox", "", "`size` of a mailbox from which its senders are held to their shares (default 256MiB)")
+	f.StringVar(&s.mailbox, "mailbox", "", "`size` of a mailbox from which its senders are held to their shares (default 264MiB)")
 	// A limit spares a metered line. It is off because the node then turns senders away, so turn it on only where traffic is paid for. No gain was
 	// measured, and it has no journal entry.
 	f.StringVar(&s.bandwidth, "bandwidth", "", "`rate` of traffic above which new messages are refused, such as 2MB/s, 20Mbit/s or 500GB/month")

@@ -5,10 +5,11 @@ import (
 	"net/http"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/patience"
 )
 
 func (g *Gateway) serveMailbox(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+	ctx, cancel := patience.WithTimeout(r.Context(), defaultWait)
 	defer cancel()
 	box, err := g.client.Mailbox(ctx)
 	if err != nil {
@@ -25,7 +26,7 @@ func aboutSender(do func(context.Context, client.Identity) error) route {
 		if err != nil {
 			return problem{err, http.StatusBadRequest}
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+		ctx, cancel := patience.WithTimeout(r.Context(), defaultWait)
 		defer cancel()
 		if err := do(ctx, sender); err != nil {
 			return problem{err, http.StatusServiceUnavailable}

@@ -44,15 +44,10 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
-- [HG7](HG7.md): At 256 kbit/s upstream, a Go reader that has read about 2,000 streams gets no more mail, and says nothing, until it is restarted. Faster lines take more streams. (`TestOpenBugs/HG7`)
-- [HG8](HG8.md): After catching up with 500 streams at 256 kbit/s upstream, a Go reader uploads without end. Its later acknowledgements are not stored, and new mail may stop coming. (`TestOpenBugs/HG8`)
-- [HG9](HG9.md): At 256 kbit/s upstream, with 1,000 streams of one sender waiting, drains end as incomplete in a healthy section, and TypeScript's `receive` gives nothing. (`TestOpenBugs/HG9`)
+- [HG66](HG66.md): At 256 kbit/s upstream, a reader that holds over 20,000 unacknowledged streams gets no more mail, and its drains end as incomplete. (`TestTheLargestSubscriptionCrossesASlowLine`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
 - [HG65](HG65.md): After the keys of a full log have been deleted, new ones can get 429 until it has been cleaned. (`TestAFullLogHasRoomAsSoonAsItsKeysAreDeleted`)
 - [HG64](HG64.md): If an identity's first readers start at once while their section gives no receipts, all can be told that they are not listed. No mail is lost. (`TestAFirstReaderOutlastsARivalThatHasStopped`)
-- [HG13](HG13.md): In a section that a flood has crowded, a recipient that has ever read can neither allow a sender nor add a device. (`TestOpenBugs/HG13`)
-- [HG39](HG39.md): At 256 kbit/s, with mail from 300 senders waiting, a recipient can neither list its mailbox nor block a sender. (`TestOpenBugs/HG39`)
-- [HG26](HG26.md): The default mailbox holds only three files of 64 MiB. Four that come at once can all stall, until one is discarded. (`TestOpenBugs/HG26`)
 
 ## A node stays down or out
 

@@ -1,6 +1,6 @@
 // The client's own line: docs/api.md, "Slow lines".
 
-import { sleep } from "./patience.js";
+import { Deadline, sleep } from "./patience.js";
 import type { Hex } from "./wire.js";
 
 /** The milliseconds for a byte on the slowest line allowed for: 256 kbit/s, less the headers. */
@@ -97,5 +97,92 @@ export class Downlink {
     for (const [member] of arrived) this.rounds.set(member, this.roundsOf(member) + 1);
     if (arrived.reduce((sum, [, bytes]) => sum + bytes, 0) < busyBytes) return [];
     return arrived.map(([member]) => member).filter(goesOn);
+  }
+}
+
+/** The milliseconds for a byte on the slowest line, in base64, if other calls take a third of that line. */
+const sharedByte = 2 * slowestByte;
+
+/** How long some bytes may take on the slowest line. */
+export const lineTime = (bytes: number): number => bytes * sharedByte;
+
+/** About the size of an acknowledgement, and how many go in one call. */
+export const [ackBytes, acksAtOnce] = [256, 256];
+
+/** A further transfer may begin while those under way need less than this. */
+const pacerQueue = 2_000;
+
+/** A measurement holds for so long. So a line that has become too slow to end any transfer counts as slow. */
+const measurementLife = 10_000;
+
+/** A request or an answer that may be on the line. */
+export interface Transfer {
+  /** For its bytes and those before it. It is zero for a small one. */
+  allowed: number;
+  /** Its like has been sent before, in vain. */
+  repeat?: boolean;
+  underWay(): boolean;
+  /** Says that it is off the line. */
+  end(): void;
+  /** Takes proof that so many of its bytes have crossed the line. */
+  measure(bytes: number): void;
+}
+
+/**
+ * Lets large requests, or large answers, take turns. If they all shared the line, none would be whole in time.
+ * A transfer counts until it ends or its time is up, so a silent member holds up no other for long.
+ */
+export class Pacer {
+  private measured = { at: -Infinity, perByte: sharedByte };
+  private readonly transfers = new Map<Transfer, number>();
+  private turn: Promise<unknown> = Promise.resolve();
+  private waiting?: Deadline;
+
+  get hasRoom(): boolean {
+    return this.queued() < pacerQueue;
+  }
+
+  /** There is no room, and not only for repeats. */
+  get occupied(): boolean {
+    return !this.hasRoom && [...this.transfers.keys()].some(({ repeat }) => !repeat);
+  }
+
+  begin(bytes: number): Transfer {
+    const [since, allowed] = [performance.now(), bytes < smallCall ? 0 : this.queued() + bytes * this.perByte];
+    const transfer: Transfer = {
+      allowed,
+      underWay: () => this.transfers.has(transfer) && performance.now() < since + allowed,
+      end: () => void (this.transfers.delete(transfer) && this.waiting?.end()),
+      measure: (crossed) => {
+        const at = performance.now();
+        if (crossed >= smallCall) this.measured = { at, perByte: Math.min((2 * (at - since)) / crossed, sharedByte) };
+      },
+    };
+    if (allowed > 0) this.transfers.set(transfer, bytes);
+    return transfer;
+  }
+
+  /** Is like begin, once there is room and all who asked before have begun. */
+  inTurn(bytes: number, signal: AbortSignal): Promise<Transfer> {
+    if (bytes < smallCall) return Promise.resolve(this.begin(bytes));
+    const begun = this.turn.then(async () => {
+      while (!this.hasRoom && !signal.aborted) await (this.waiting = new Deadline(lookEvery, signal)).ended();
+      return this.begin(signal.aborted ? 0 : bytes);
+    });
+    this.turn = begun;
+    return begun;
+  }
+
+  private get perByte(): number {
+    return performance.now() - this.measured.at < measurementLife ? this.measured.perByte : sharedByte;
+  }
+
+  private queued(): number {
+    let queued = 0;
+    for (const [transfer, bytes] of this.transfers) {
+      if (transfer.underWay()) queued += bytes * this.perByte;
+      else this.transfers.delete(transfer);
+    }
+    return queued;
   }
 }

@@ -5,6 +5,7 @@ import { hex } from "@scure/base";
 import * as api from "./api.js";
 import type { History } from "./history.js";
 import type { Identity } from "./identity.js";
+import { ackBytes, Pacer, type Transfer } from "./line.js";
 import { type Ack, type Device, markedDigest, type Marks, maxMarks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
 import { greater } from "./order.js";
 import { Deadline, sleep } from "./patience.js";
@@ -29,6 +30,10 @@ const [renewTime, callTime] = [15_000, 120_000];
 /** At most so many questions wait for an answer at once, and the others take turns. */
 const maxRounds = 64;
 const rounds = new WeakMap<Section, { open: number; waiting: (() => void)[] }>();
+
+/** About what a stream adds to a question and its answer. Large questions take turns on the line. */
+const markBytes = 96;
+const pacers = new WeakMap<Section, Pacer>();
 
 /** Runs a round once it has a place. */
 async function inTurn(section: Section, round: () => Promise<unknown>): Promise<void> {
@@ -60,6 +65,9 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
   const open = new Map<Hex, { call: Deadline; fresh: Deadline }>();
   /** The members that have had a turn, the latest last. After the first lap they keep that order. */
   const called = new Set<Hex>();
+  const pacer = pacers.get(section) ?? new Pacer();
+  pacers.set(section, pacer);
+  const bytes = topic.streams.length * markBytes + topic.acks.length * ackBytes;
   let result: T | undefined;
   let outdated: Error | undefined;
   let term: { id: Hex; tally: Tally<T>; first?: Member } | undefined;
@@ -82,7 +90,7 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     void section.follow(member, serving).catch(() => {}).finally(() => (call.end(), open.delete(member.key)));
   }
 
-  async function ask(via: Member, marks: Marks, roster: Hex[]): Promise<void> {
+  async function ask(via: Member, marks: Marks, roster: Hex[], transfer: Transfer): Promise<void> {
     open.get(via.key)?.call.end();
     const call = new Deadline(callTime, over.signal);
     const asking = { call, fresh: new Deadline(renewTime, call.signal) };
@@ -98,6 +106,7 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
       return []; // another is asked, and no one member is needed
     });
     call.end();
+    transfer.end();
     if (open.get(via.key) !== asking || over.signal.aborted) return;
     open.delete(via.key);
     round?.end();
@@ -115,16 +124,20 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
       }
     }
     if (result !== undefined) {
+      transfer.measure(bytes);
       if (term?.first && open.has(term.first.key)) section.prefer(via);
       return over.end();
     }
     if (ahead.length > 0) follow(...draw(ahead)!);
   }
 
-  /** Puts the question to so many further members. */
-  async function call(count: number): Promise<void> {
+  /** Puts the question to so many further members, and returns the time that the line is allowed for that. */
+  async function call(count: number): Promise<number> {
     let first = await Promise.race([section.member().catch((error) => void onTrouble(error)), over.ended().then(() => undefined)]);
-    if (over.signal.aborted || !section.current()) return round?.end();
+    if (over.signal.aborted || !section.current()) {
+      round?.end();
+      return 0;
+    }
     const { prefix, generation, id, roster } = section.verifier.home;
     if (term?.id === id) first = undefined;
     else {
@@ -138,10 +151,15 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
       asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late,
     };
     const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
+    let allowed = 0;
     for (; count > 0; count--, first = undefined) {
-      const member = first ?? next();
-      if (member) void ask(member, marks, roster);
+      const transfer = await pacer.inTurn(bytes, round!.signal);
+      const member = round!.signal.aborted ? undefined : (first ?? next());
+      if (member) void ask(member, marks, roster, transfer);
+      else transfer.end();
+      allowed = transfer.allowed;
     }
+    return allowed;
   }
 
   /** Calls one member, and then two at a time until one answers. Once over a third have open calls one of those is honest, so it adds only one. */
@@ -149,14 +167,14 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     const answered = (round = new Deadline(Infinity, over.signal));
     waited = 0;
     if (over.signal.aborted) return;
-    for (await call(1); !answered.signal.aborted; ) {
+    for (let allowed = await call(1); !answered.signal.aborted; ) {
       const patience = Math.min(answerTime * (1 + overdue), longestWait);
-      await sleep(patience, answered.signal);
+      await sleep(patience + allowed, answered.signal);
       if (answered.signal.aborted) return;
       [overdue, waited] = [overdue + 1, patience];
       const enough = open.size >= witnesses(section.verifier.home.roster);
       if (enough) section.find().catch(() => {});
-      await call(enough ? 1 : 2);
+      allowed = await call(enough ? 1 : 2);
     }
   }
 

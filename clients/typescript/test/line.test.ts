@@ -6,19 +6,21 @@ import { startNetwork } from "./network.js";
 
 const packet = 4096;
 
-/** One direction of a line of 1 Mbit/s, which all calls share. */
+/** One direction of a line, which all calls share. */
 class Line {
   bytes = 0;
   private free = 0;
 
+  constructor(private readonly kbits: number) {}
+
   async carry(bytes: number): Promise<void> {
     this.bytes += bytes;
-    this.free = Math.max(this.free, performance.now()) + bytes / 125;
+    this.free = Math.max(this.free, performance.now()) + (8 * bytes) / this.kbits;
     await sleep(this.free - performance.now());
   }
 }
 
-describe("on a bad line", { timeout: 180_000 }, () => {
+describe("on a bad line", { timeout: 480_000 }, () => {
   let local: Awaited<ReturnType<typeof startNetwork>>;
   let network: Network;
   const direct = globalThis.fetch;
@@ -42,8 +44,8 @@ describe("on a bad line", { timeout: 180_000 }, () => {
     assert.deepEqual(read, texts);
   }
 
-  test("mail crosses a slow one about once in each direction", async (t) => {
-    const [client, up, down] = [await open(t), new Line(), new Line()];
+  function slowDown(t: TestContext, upKbits: number, downKbits = upKbits): [Line, Line] {
+    const [up, down] = [new Line(upKbits), new Line(downKbits)];
     async function transform(chunk: Uint8Array, to: TransformStreamDefaultController): Promise<void> {
       for (let rest = chunk; rest.length > 0; rest = rest.subarray(packet)) {
         await down.carry(Math.min(rest.length, packet));
@@ -57,10 +59,43 @@ describe("on a bad line", { timeout: 180_000 }, () => {
       const response = await direct(url, request);
       return new Response(response.body!.pipeThrough(new TransformStream({ transform })), response);
     });
+    return [up, down];
+  }
+
+  test("mail crosses a slow one about once in each direction", async (t) => {
+    const client = await open(t);
+    const [up, down] = slowDown(t, 1000);
     const texts = Array.from({ length: 12 }, (_, at) => String(at).padStart(60_000));
     await sendAndRead(client, texts);
     const needed = texts.length * 60_000;
     assert.ok(Math.max(up.bytes, down.bytes) < 1.5 * needed, `${up.bytes} bytes up and ${down.bytes} down`);
+  });
+
+  test("large requests about many streams take turns on it, and each is bounded", async (t) => {
+    const [reader, streams] = [await open(t), 720];
+    await Promise.all(Array.from({ length: 8 }, async () => {
+      const identity = new Identity();
+      for (let sent = 0; sent < streams / 8; sent++) {
+        const sender = await Client.open({ network, identity });
+        await sender.send(reader.identity.toString(), "x").finally(() => sender.close());
+      }
+    }));
+    slowDown(t, 256, 100_000);
+    const slow = globalThis.fetch;
+    const [leaving, most] = [new Map<string, number>(), new Map<string, number>()];
+    const counted = t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+      const [method, { length }] = [url.split("/").at(-1)!, request.body as Uint8Array];
+      leaving.set(method, (leaving.get(method) ?? 0) + length);
+      most.set(method, Math.max(most.get(method) ?? 0, leaving.get(method)!));
+      return slow(url, request).finally(() => leaving.set(method, leaving.get(method)! - length));
+    });
+    const letters = [];
+    for await (const mail of reader.receive({ untilEmpty: true })) if (!mail.unchecked) letters.push(mail);
+    assert.equal(letters.length, streams);
+    await Promise.all(letters.map((mail) => mail.acknowledge()));
+    while ((await reader.mailbox()).unread.length > 0) await sleep(1_000, undefined, { signal: t.signal });
+    counted.mock.restore();
+    for (const [method, bytes] of most) assert.ok(bytes < 96_000, `${bytes} bytes of ${method} shared the line`);
   });
 
   test("members forward to those whose ports are closed", async (t) => {

@@ -218,7 +218,8 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: questions multiply with the backlog",
-			"internal/protocol/clientcore/quorum_read.go", " && r.open < maxRounds", "",
+			"internal/protocol/clientcore/quorum_read.go",
+			"r.open < cmp.Or(r.most, maxRounds)", "0 < cmp.Or(r.most, maxRounds)",
 			client("DoNotMultiply"), "a member has 20. questions",
 		},
 		{

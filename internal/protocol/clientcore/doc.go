@@ -74,7 +74,8 @@
 //
 // The client allows for 256 kbit/s. It estimates its uplink from large calls, and keeps 2 s of mail in flight, or
 // 64 KiB if that is more. A reader asks no further member while a page arrives at 128 kbit/s. It counts a member's
-// bytes for 15 s at most, unless they bring a new message.
+// bytes for 15 s at most, unless they bring a new message. Large requests of a reader take turns, by a Pacer, and a
+// member's time begins once its request can have left.
 //
 // # Quorum reads
 //

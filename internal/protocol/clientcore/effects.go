@@ -116,6 +116,12 @@ type Attempt struct {
 	Node chain.Contact
 }
 
+// Progressed says that a task begins a further step, for which the client's own line may need so long.
+type Progressed struct {
+	Task    *Task
+	Allowed time.Duration
+}
+
 // Finished ends a task.
 type Finished struct {
 	Task *Task
@@ -130,12 +136,13 @@ type Judged struct {
 	Verdict error
 }
 
-func (Certified) result() {}
-func (Accepted) result()  {}
-func (Delivered) result() {}
-func (Refused) result()   {}
-func (Abandoned) result() {}
-func (Arrived) result()   {}
-func (Attempt) result()   {}
-func (Finished) result()  {}
-func (Judged) result()    {}
+func (Certified) result()  {}
+func (Accepted) result()   {}
+func (Delivered) result()  {}
+func (Refused) result()    {}
+func (Abandoned) result()  {}
+func (Arrived) result()    {}
+func (Attempt) result()    {}
+func (Progressed) result() {}
+func (Finished) result()   {}
+func (Judged) result()     {}

@@ -58,6 +58,10 @@ type inbox struct {
 	scope    scope         // of the telling
 	untold   []mail.Stream // whose cursors say so
 	telling  bool
+	uplink   Pacer // for acknowledgements and subscriptions
+	failures int   // of the latest calls with acknowledgements, in a row
+	// spreading has the streams whose acknowledgements members may lack: when one took each, or zero until then.
+	spreading map[mail.Stream]time.Time
 
 	standing      standing
 	asked         time.Time // for the list, while it was unplaced
@@ -71,7 +75,7 @@ func (m *Machine) inboxOf(id *Identity) *inbox {
 		id.inbox = &inbox{
 			m: m, identity: id, cursors: map[mail.Stream]cursor{}, senders: map[quorum.PublicKey]*correspondent{},
 			unconfirmed: map[mail.Stream]bool{}, salvaged: map[mail.Stream]mail.Position{},
-			sequels: map[mail.Stream][]mail.Stream{},
+			sequels: map[mail.Stream][]mail.Stream{}, spreading: map[mail.Stream]time.Time{},
 			lacking: map[mail.Stream]time.Time{}, list: listCheck{next: map[mail.Stream]mail.Position{}},
 		}
 		if id.Acking == AsListed {
@@ -275,12 +279,19 @@ func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
 
 // acknowledge saves the cursors first. Otherwise a reader that was killed in between would be told that it had missed that mail.
 func (in *inbox) acknowledge(sc *scope, to *member, acks []mail.Ack, then func(error)) {
-	const perAck = time.Millisecond
 	device := in.identity.Device
-	limit := quietTime + in.m.section.accepting.overdue() + answerTime + time.Duration(len(acks))*perAck
+	limit, bytes := quietTime+in.m.section.accepting.overdue()+answerTime, len(acks)*call.AckBytes
 	in.m.sync(sc, in.identity, func() {
+		upload := in.uplink.Begin(in.m.now, bytes)
+		upload.repeat = in.failures > 0
+		limit += max(upload.Allowed, LineTime(bytes)<<min(in.failures, 2)) // the calls that failed may still be leaving
 		ask(in.m, sc, to, call.Acknowledge{Acks: acks}, limit, func(_ call.Done, err error) {
-			if errors.Is(err, errTimeout) {
+			upload.End()
+			in.failures++
+			if err == nil {
+				in.failures = 0
+				in.uplink.Measure(in.m.now, upload, bytes)
+			} else if errors.Is(err, errTimeout) {
 				err = errSilent
 			}
 			in.doubt(device, err)
@@ -319,6 +330,7 @@ func (in *inbox) ackAgain(stream mail.Stream, position mail.Position) {
 // tellSoon has the section told how far some streams are acknowledged.
 func (in *inbox) tellSoon(streams ...mail.Stream) {
 	for _, stream := range streams {
+		in.spreading[stream] = time.Time{}
 		if at := in.cursors[stream]; !at.untold {
 			at.untold, in.untold = true, append(in.untold, stream)
 			in.cursors[stream] = at
@@ -332,15 +344,21 @@ func (in *inbox) tellSoon(streams ...mail.Stream) {
 
 // tell hands acknowledgements to the section, one call at a time, so that they gather while it is busy.
 func (in *inbox) tell() {
-	streams, gaps := in.untold, 0
+	streams := in.untold
 	for _, stream := range streams {
 		at := in.cursors[stream]
 		at.untold = false
 		in.cursors[stream] = at
 	}
 	in.untold = nil
+	in.tellFirst(streams)
+}
+
+// tellFirst hands over as many of some streams' acknowledgements as fit one call, and then the rest.
+func (in *inbox) tellFirst(all []mail.Stream) {
+	streams, gaps := all[:min(len(all), call.AcksAtOnce)], 0
 	in.m.section.retry(&in.scope, func(to *member, done func(error)) {
-		in.whenSignable(&in.scope, streams, func(err error) {
+		in.whenSignable(&in.scope, all, func(err error) { // one check of the list serves for all
 			if err != nil {
 				done(nil) // if the device is listed later, it is served that mail again, and reminds the section
 				return
@@ -358,16 +376,26 @@ func (in *inbox) tell() {
 				done(err)
 			})
 		})
-	}, in.told)
+	}, func(failure error) {
+		if failure == nil { // or the same acknowledgements are being tried on another member
+			in.told(streams, all[len(streams):])
+		}
+	})
 }
 
 // betweenAcks spares the section a reader that acknowledges faster than calls return. Every member checks each.
 const betweenAcks = 50 * time.Millisecond
 
-// told goes on from the outcome of a call.
-func (in *inbox) told(failure error) {
+// told goes on after a call that has handed over some streams' acknowledgements.
+func (in *inbox) told(streams, rest []mail.Stream) {
+	for _, stream := range streams {
+		if !in.cursors[stream].untold {
+			in.spreading[stream] = in.m.now
+		}
+	}
 	switch {
-	case failure != nil: // the same acknowledgements are being tried on another member
+	case len(rest) > 0:
+		in.tellFirst(rest)
 	case len(in.untold) == 0:
 		in.telling = false
 	default:

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,13 +31,14 @@ const (
 
 // rounds is the places for those.
 type rounds struct {
+	most    int // zero for maxRounds
 	open    int
 	waiting []waiter // oldest first
 }
 
 // admitRounds gives the free places to those who wait for them.
-func (m *Machine) admitRounds() {
-	for r := &m.rounds; len(r.waiting) > 0 && r.open < maxRounds; {
+func (m *Machine) admitRounds(r *rounds) {
+	for len(r.waiting) > 0 && r.open < cmp.Or(r.most, maxRounds) {
 		w := r.waiting[0]
 		r.waiting[0], r.waiting = waiter{}, r.waiting[1:]
 		if !w.scope.over() {
@@ -62,6 +64,7 @@ type quorumRead struct {
 	then     func()
 	outdated func() // unless nil, it ends the quorum read if a member refuses the question's device
 
+	rounds *rounds // the machine's, unless its caller gives it others at once
 	pause  time.Duration
 	placed bool        // among the rounds, which it is until an answer comes
 	alarm  timer.Timer // for calling further members
@@ -83,7 +86,7 @@ func (m *Machine) quorumRead(sc *scope, id *Identity, question call.Question, ne
 	question.Asker, question.Nonce = id.Secret.Public(), m.rand.Uint64()
 	c := &quorumRead{
 		m: m, identity: id, scope: scope{parent: sc}, question: question, newTally: newTally, then: then,
-		pause: leastReadPause, open: map[*member]*asking{},
+		pause: leastReadPause, open: map[*member]*asking{}, rounds: &m.rounds,
 	}
 	c.round()
 	return c
@@ -96,11 +99,11 @@ func (c *quorumRead) round() {
 			c.retryAfter(0)
 			return
 		}
-		m.rounds.waiting = append(m.rounds.waiting, waiter{scope: &c.scope, then: func(error) {
+		c.rounds.waiting = append(c.rounds.waiting, waiter{scope: &c.scope, then: func(error) {
 			c.placed = true
 			c.call(1)
 		}})
-		m.admitRounds()
+		m.admitRounds(c.rounds)
 	})
 }
 
@@ -108,8 +111,8 @@ func (c *quorumRead) round() {
 func (c *quorumRead) leave() {
 	if c.m.timers.Stop(&c.alarm); c.placed {
 		c.placed = false
-		c.m.rounds.open--
-		c.m.soon(waiter{then: func(error) { c.m.admitRounds() }})
+		c.rounds.open--
+		c.m.soon(waiter{then: func(error) { c.m.admitRounds(c.rounds) }})
 	}
 }
 
@@ -168,6 +171,9 @@ func (c *quorumRead) call(count int) {
 			c.ask(request, key.Roster, to, near)
 		}
 		first = false
+	}
+	if bytes := len(request.Streams)*markBytes + len(request.Acks)*call.AckBytes; bytes >= smallCall {
+		timeout += LineTime(count * bytes) // a copy for a further member would only slow these
 	}
 	m.set(&c.alarm, nil, timeout, c.overdue)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -58,6 +59,7 @@ type readPolicy interface {
 	hear(*news)          // after its letters have been yielded
 	ring()               // the alarm
 	wait()               // in place of that, while the line is busy
+	uploaded()           // a large request has left
 	paged(*subscription) // all of a page has been heard
 	stuck()              // letters are parked, and a member has nothing more
 }
@@ -126,28 +128,6 @@ func (r *reader) begin() {
 func (r *reader) end(err error) {
 	r.ending = &Finished{r.task, err}
 	r.m.soon(waiter{scope: &r.task.scope, then: func(error) { r.work() }})
-}
-
-// seen says how far the streams have been verified. What it leaves out is served again, and skipped.
-func (r *reader) seen() (seen call.Seen) {
-	r.streams = slices.DeleteFunc(r.streams, func(stream mail.Stream) bool {
-		at := r.cursors[stream]
-		done := len(r.streams) > call.MaxSeen && r.verifiedTo(stream) == at.acked
-		if done {
-			delete(r.known, stream) // or a reader that runs for long would have no room to name the new ones
-		}
-		return done
-	})
-	for _, stream := range r.streams {
-		// Members leave out what a device has acknowledged. One that has lost that must serve it again, or the mail would never be dropped.
-		// A stream that has come further is always named, or each member would begin a long file again.
-		at := r.cursors[stream]
-		left := (r.readingAs().Shared() || at.reminded) && r.verifiedTo(stream) == at.acked
-		if !left && !at.contested && len(seen) < call.MaxSeen {
-			seen = append(seen, call.CursorAt(stream, r.verifiedTo(stream).Number))
-		}
-	}
-	return seen
 }
 
 func (r *reader) adopt(policy readPolicy) {
@@ -294,6 +274,9 @@ type subscription struct {
 	scope           scope
 	call            *exchange
 	began           time.Time
+	asked           time.Time // when its request had left
+	upload          *Transfer // of its request
+	size            int       // of the cursors in that
 	heard, caughtUp bool
 	arrived         int                           // bytes, as far as they were seen arriving
 	opened          map[mail.Stream]mail.Position // how far its runs have been verified
@@ -302,10 +285,12 @@ type subscription struct {
 
 func (r *reader) subscribe(m *member, seen call.Seen) *subscription {
 	s := &subscription{
-		r: r, member: m, recipient: r.recipient(), began: r.m.now, scope: scope{parent: &r.task.scope},
+		r: r, member: m, recipient: r.recipient(), began: r.m.now, asked: r.m.now, scope: scope{parent: &r.task.scope},
 		opened: map[mail.Stream]mail.Position{}, served: map[mail.Stream]uint64{},
 	}
 	request := call.Read{Pass: r.m.pass(r.identity, m.Key), Seen: seen, Device: s.recipient.device}
+	s.size = len(wire.Encode(&seen))
+	s.upload = r.uplink.Begin(r.m.now, s.size)
 	s.call = r.m.open(&s.scope, m, request, s.hear)
 	s.call.arriving = s.arriving
 	return s
@@ -322,6 +307,7 @@ func (s *subscription) fail(err error) {
 }
 
 func (s *subscription) hear(event call.Event, err error) {
+	s.answered()
 	if err != nil {
 		s.r.doubt(s.recipient.device, err)
 		s.fail(err)
@@ -333,6 +319,7 @@ func (s *subscription) hear(event call.Event, err error) {
 			s.r.remind(&s.scope, s.member, e.Runs, func() { s.open(e.Runs) })
 		})
 	case call.CaughtUp:
+		s.r.uplink.Measure(s.r.m.now, s.upload, s.size) // its signature covers the whole request
 		s.tell(&news{kind: newsCaughtUp, serving: e.Serving, withheld: e.Withheld})
 	default:
 		s.fail(errUnexpected)

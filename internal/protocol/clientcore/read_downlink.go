@@ -40,6 +40,7 @@ type downlink struct {
 }
 
 func (s *subscription) arriving(bytes int) {
+	s.answered()
 	line, now := &s.r.downlink, s.r.m.now
 	if line.since == nil {
 		line.since = map[*member]time.Time{}

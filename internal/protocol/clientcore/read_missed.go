@@ -80,6 +80,9 @@ func (c CountMissed) apply(m *Machine) {
 // steadyTries is how often a member answers each question of a count, before it counts though its answers differ.
 const steadyTries = 3
 
+// countsAtOnce is how many questions of a count share the line.
+const countsAtOnce = 2
+
 // missedCount is one CountMissed. It asks about all the streams in which the members' counts may lack letters that
 // have been had here, in as many questions as that takes.
 type missedCount struct {
@@ -107,6 +110,7 @@ func (in *inbox) countMissed(request CountMissed, relist bool) {
 	if len(open) == 0 {
 		c.batches = [][]mail.Stream{nil}
 	}
+	in.m.report(Progressed{request.Task, LineTime(len(open) * markBytes)})
 	asking, device := &scope{parent: &request.Task.scope}, in.identity.Device
 	then := func(refusal error) {
 		in.m.end(asking)
@@ -119,14 +123,15 @@ func (in *inbox) countMissed(request CountMissed, relist bool) {
 		*request.Count = in.missed
 		in.m.finish(request.Task, nil)
 	}
+	turns := &rounds{most: countsAtOnce}
 	for i, streams := range c.batches {
 		q := call.Question{Box: mail.Inbox, Device: device, Streams: streams}
 		q.Reached = slices.Repeat([]call.Number{1}, len(streams)) // so the heads tell which streams are held
 		newTally := func(roster quorum.Roster) tally { return c.tally(roster, i) }
 		if relist {
-			in.askAsDevice(asking, q, newTally, then)
+			in.askAsDevice(asking, q, newTally, then).rounds = turns
 		} else {
-			in.m.quorumRead(asking, in.identity, q, newTally, func() { then(nil) })
+			in.m.quorumRead(asking, in.identity, q, newTally, func() { then(nil) }).rounds = turns
 		}
 	}
 }

@@ -34,6 +34,10 @@ type follower struct {
 }
 
 func (f *follower) start() {
+	if f.uplink.occupied(f.m.now) {
+		f.m.set(new(timer.Timer), &f.task.scope, roomEvery, f.start)
+		return
+	}
 	f.began, f.checked = f.m.now, f.m.now
 	f.m.section.pick(&f.task.scope, nil, func(m *member, err error) {
 		if err != nil {
@@ -96,6 +100,11 @@ func (f *follower) stuck() {
 
 func (f *follower) ring() {
 	primary := f.primary
+	crowded := !f.uplink.HasRoom(f.m.now) && f.m.now.Sub(f.checked) < longestWait
+	if crowded || primary.uploading() || f.auditor.uploading() {
+		f.setAlarm(soonestAudit)
+		return
+	}
 	// A busy section is left alone: with its slowness, and with further audits.
 	waits := !primary.heard || len(f.recalling) > 0 || f.interval == latestAudit
 	spared := min(f.m.section.busyFor(), longestWait-f.m.now.Sub(f.checked))
@@ -172,6 +181,7 @@ type drainer struct {
 	done     map[*member]chain.Ref     // have nothing more, and were serving under this key
 	named    map[*member][]mail.Stream // those of them that withhold some streams
 	asked    map[*member]bool
+	uploads  map[attempt]int       // the large requests since the last new letter
 	turns    map[*member]time.Time // when each first served a new letter
 	rested   map[*member]bool      // have had their turns
 	open     []*subscription
@@ -190,6 +200,7 @@ func newDrainer(r *reader) *drainer {
 		reader: r, thorough: r.drain || len(r.parked) > 0,
 		choice: scope{parent: &r.task.scope}, done: map[*member]chain.Ref{}, asked: map[*member]bool{},
 		turns: map[*member]time.Time{}, rested: map[*member]bool{}, named: map[*member][]mail.Stream{},
+		uploads: map[attempt]int{},
 	}
 }
 
@@ -226,7 +237,7 @@ func (d *drainer) fill() {
 		d.finish()
 		return
 	}
-	if d.choosing || len(d.open) >= d.wantedOpen() {
+	if d.choosing || len(d.open) >= d.wantedOpen() || !d.uplink.HasRoom(d.m.now) {
 		return
 	}
 	d.choosing = true
@@ -237,12 +248,12 @@ func (d *drainer) fill() {
 			return
 		}
 		seen := d.seen()
-		for len(d.open) < d.wantedOpen() {
-			m := d.m.section.best(func(m *member) bool { return d.asked[m] })
+		for len(d.open) < d.wantedOpen() && d.uplink.HasRoom(d.m.now) {
+			m := d.nextMember()
 			if m == nil {
 				return
 			}
-			d.open, d.asked[m] = append(d.open, d.subscribe(m, seen)), true
+			d.ask(m, seen)
 		}
 	})
 }
@@ -334,7 +345,7 @@ func (d *drainer) hear(n *news) {
 		if _, ok := d.turns[n.from.member]; !ok && n.fresh > 0 {
 			d.turns[n.from.member] = d.m.now
 			if n.from.arrived > 0 { // the time of its first page counts too
-				d.turns[n.from.member] = n.from.began
+				d.turns[n.from.member] = n.from.asked
 			}
 		}
 	}
@@ -389,10 +400,11 @@ func (d *drainer) close(s *subscription) {
 }
 
 func (d *drainer) ring() {
-	searching := d.choosing && !d.lost
+	searching, uploading := d.choosing && !d.lost, d.uplink.occupied(d.m.now)
 	if d.letters > 0 {
 		d.letters, d.waited = 0, 0
-	} else if !searching {
+		clear(d.uploads)
+	} else if !searching && !uploading {
 		d.waited++
 	}
 	if d.passWithheld() {
@@ -416,7 +428,7 @@ func (d *drainer) ring() {
 	}
 	// While it waits for a quorum's marks, further members would only each run a round for the same letters.
 	recalls := len(d.recalling) > 0 && (d.waited < stalls/2 || d.m.section.busy())
-	if !d.choosing && !recalls { // or it is not the members that are slow
+	if !d.choosing && !recalls && !uploading { // or it is not the members that are slow
 		d.spare += max(d.needed(), len(d.open))
 	}
 	clear(d.asked)

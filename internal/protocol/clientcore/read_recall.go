@@ -15,6 +15,9 @@ import (
 // So acknowledgements are written to one quorum, and read from another. One question, as a reading begins, clears all
 // streams that are newer than any which has been acknowledged. The others are asked about before their letters are yielded.
 
+// markBytes is about what a stream adds to a question and its answer.
+const markBytes = 96
+
 var (
 	errUnconfirmed = errors.New("too few members say that they have the acknowledgements")
 	errUnrecalled  = errors.New("too few members agree on what has been acknowledged")
@@ -29,7 +32,13 @@ type Confirm struct {
 func (c Confirm) apply(m *Machine) {
 	in := m.inboxOf(c.Identity)
 	c.Task.trouble = errUnconfirmed
+	in.allowFlush(c.Task, len(in.unconfirmed))
 	in.confirm(c.Task, slices.SortedFunc(maps.Keys(in.unconfirmed), compareStreams))
+}
+
+// allowFlush reports the time for the next question of a flush that has so many streams left.
+func (in *inbox) allowFlush(t *Task, left int) {
+	in.m.report(Progressed{t, LineTime(min(left, call.MaxMarks) * (markBytes + call.AckBytes))})
 }
 
 func compareStreams(a, b mail.Stream) int { return call.CursorAt(a, 0).Compare(call.CursorAt(b, 0)) }
@@ -84,6 +93,7 @@ func (in *inbox) store(t *Task, q call.Question, streams []mail.Stream) {
 				in.saveCursor(ack.Stream)
 			}
 		}
+		in.allowFlush(t, len(streams)-len(q.Acks))
 		goOn(streams[len(q.Acks):])
 	})
 	if in.identity.Acking == AsListed {
@@ -104,6 +114,7 @@ type Recall struct {
 
 func (r Recall) apply(m *Machine) {
 	r.Task.trouble = errUnrecalled
+	m.report(Progressed{r.Task, LineTime(len(r.Streams) * markBytes)})
 	q := call.Question{Box: mail.Inbox, Device: r.Identity.Device, Streams: r.Streams}
 	m.quorumRead(&r.Task.scope, r.Identity, q, func(roster quorum.Roster) tally { return recollection(roster, r.Acked) }, func() { m.finish(r.Task, nil) })
 }

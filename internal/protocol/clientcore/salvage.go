@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -195,6 +196,7 @@ func (s *salvager) visit(to lead, passes int) {
 		request.Seen = append(request.Seen, call.CursorAt(stream, s.reached(stream).Number))
 	}
 	v := &visit{salvager: s, lead: to, passes: passes, served: map[mail.Stream]uint64{}, left: PageTime}
+	v.left += LineTime(len(wire.Encode(&request.Seen)))
 	v.call = s.m.open(s.search, newMember(chain.Contact{API: to.api}), request, v.hear)
 	v.await()
 }

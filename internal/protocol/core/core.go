@@ -36,7 +36,7 @@ import (
 )
 
 const (
-	defaultMailboxBytes = 256 << 20
+	defaultMailboxBytes = 264 << 20 // holds four times space.LargestFile
 	defaultDiskBytes    = 8 << 30
 )
 

@@ -26,8 +26,6 @@ import (
 const (
 	// maxAcks bounds one call, and the early acknowledgements of all the members together.
 	maxAcks = 4096
-	// AckBytes is about the size of one, in a request or in memory.
-	AckBytes = 256
 )
 
 var errNotHeld = fmt.Errorf("%w: it does not hold the mail that is acknowledged", mail.ErrGap)
@@ -41,7 +39,7 @@ func (mb *Mailbox) Acknowledge(id call.ID, request call.Acknowledge) {
 	}
 	// The client may have read from a member that had the mail sooner.
 	again := func() { mb.finish(id, mb.TakeAcks(host, request.Acks)) }
-	if !errors.Is(err, errNotHeld) || mb.delay(len(request.Acks)*AckBytes, again, func() { mb.finish(id, err) }) == nil {
+	if !errors.Is(err, errNotHeld) || mb.delay(len(request.Acks)*call.AckBytes, again, func() { mb.finish(id, err) }) == nil {
 		mb.finish(id, err)
 	}
 }
@@ -88,7 +86,7 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 			if all := mb.Ledger.Get(mail.Inbox, ack.Stream).Ack; !ack.Complete() && all != nil && (e.Ack == nil || !all.Equal(e.Ack)) {
 				mb.Env.Mention(mb.Atlas.Own().Members, releaseOf(all)) // the others may lack a part of it
 			}
-			mb.Env.Charge(host, -delivery.UsefulCall-quota.Bytes(AckBytes))
+			mb.Env.Charge(host, -delivery.UsefulCall-quota.Bytes(call.AckBytes))
 		}
 		mb.Space.MoveCursors(ack.Stream) // even a known part may have come before its list
 	}

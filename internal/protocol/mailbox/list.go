@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/space"
@@ -38,9 +39,14 @@ func (mb *Mailbox) List(id call.ID, request call.List) {
 		}
 	} else {
 		listing := stream.ListingAfter(recipient, request.After)
+		room := call.ListedBytes
+		if request.After == (address.Address{}) {
+			room = call.FirstListedBytes
+		}
 		looked := mb.Ledger.Unread(&listing, pageBoxes, func(e *stream.Entry) bool {
 			page.Boxes = append(page.Boxes, unreadOf(e))
-			return true
+			room -= call.ListedSize(e.Stream)
+			return room > 0
 		})
 		if !listing.Done() {
 			page.Next = listing.Last()

@@ -2,6 +2,7 @@ package mailbox_test
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/mailbox"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -127,5 +129,31 @@ func TestAnAcknowledgementWaitsASecondForItsMail(t *testing.T) {
 		if err := m.Refusal(1); !errors.Is(err, want) || (m.held() == 0) != (want == nil) {
 			t.Errorf("with mail that is %v late, it gives %v, and leaves %d messages", delay, err, m.held())
 		}
+	}
+}
+
+func TestAListingComesInBoundedPagesOfWhichTheFirstIsSmall(t *testing.T) {
+	const senders = 600
+	source, section := deliverytest.Sections(t, 5)
+	n, bob := section[0], section.Identity("bob")
+	mb := mailbox.New(n.Member)
+	for i := range senders {
+		n.Store(mail.Inbox, source.Write(source.Identity(fmt.Sprint(i)), bob, "x"))
+	}
+	request, listed := call.List{Pass: mail.NewPass(n.Env.Net, bob, n.Key, n.Env.Now)}, 0
+	for id, most := range []int{call.FirstListedBytes, call.ListedBytes, call.ListedBytes} {
+		mb.List(call.ID(id+1), request)
+		page := n.Heard(call.ID(id + 1))[0].(call.Listed)
+		bytes := 0
+		for i := range page.Boxes {
+			bytes += len(wire.Encode(&page.Boxes[i]))
+		}
+		if bytes > most {
+			t.Errorf("page %d has %d bytes", id+1, bytes)
+		}
+		request.After, listed = page.Next, listed+len(page.Boxes)
+	}
+	if listed != senders {
+		t.Errorf("%d streams are listed", listed)
 	}
 }

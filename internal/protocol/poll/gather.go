@@ -9,7 +9,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/load"
-	"github.com/lanternet/lanternet/internal/protocol/mailbox"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -80,7 +79,7 @@ func (ps *Polls) Marks(id call.ID, request call.Marks) {
 	q := &question{Marks: request, id: id, host: ps.Env.Cause.Host}
 	q.hold.Evicted = func() { ps.refuseQuestion(q, delivery.ErrCrowded) }
 	err := ps.checkQuestion(&q.Question)
-	if err == nil && !ps.room.Take(q.host, &q.hold, delivery.CallBytes+mailbox.AckBytes*(len(q.Streams)+len(q.Acks))) {
+	if err == nil && !ps.room.Take(q.host, &q.hold, delivery.CallBytes+call.AckBytes*(len(q.Streams)+len(q.Acks))) {
 		err = delivery.ErrCrowded
 	}
 	if err == nil {

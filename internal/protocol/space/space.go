@@ -85,6 +85,8 @@ type Accounts struct {
 	writers   map[name]int     // by recipient: the senders that have unread mail there
 	dropped   map[name]int64   // by recipient: the sum of its accounts'
 	mailboxes map[name]mailbox // by recipient
+	heavy     heavy
+	ruled     map[name]int64 // by recipient: what its rules take
 	rules     rules
 	devices   devices
 
@@ -103,7 +105,8 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 	a := &Accounts{
 		limits: limits, ledger: ledger, seed: maphash.MakeSeed(),
 		pairs: map[name]account{}, writers: map[name]int{}, dropped: map[name]int64{}, senders: map[name]int64{}, rules: newRules(),
-		devices:   newDevices(),
+		devices: newDevices(),
+		heavy:   heavy{}, ruled: map[name]int64{},
 		mailboxes: map[name]mailbox{},
 		finished:  finished{{}, {}}, Shortages: Shortages{},
 	}
@@ -163,6 +166,11 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 		a.countAhead(before, -1)
 		a.countAhead(after, 1)
 		a.countReleasers(before, after)
+	} else {
+		add(a.ruled, nameOf(a, after.Stream.Recipient), overhead+bodies)
+	}
+	if max(old.unread, now.unread) >= largest {
+		a.noteHeavy(nameOf(a, after.Stream.Recipient), owner, now.unread)
 	}
 	if a.pairs[owner] = now; now.total == 0 {
 		delete(a.pairs, owner)
@@ -199,10 +207,19 @@ func (a *Accounts) Room(s *mail.Stream) int64 {
 	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])
 	share := limit / min(max(writers, 1), leastShare)
 	room := max(limit-a.ledger.Totals.Mailbox(s.Recipient), share-own.unread)
-	if own.unread == 0 {
+	if file := min(LargestFile, limit) - own.unread; file > room && a.heaviest(nameOf(a, s.Recipient), owner) {
+		room = file
+	}
+	if own.unread == 0 || a.mayRule(s) {
 		room = max(room, largest)
 	}
 	return max(min(room, a.diskRoom(s)), 0)
+}
+
+// mayRule reports whether a stream is a rule that its recipient has an allowance for. Rules are never read, so they
+// cannot live on a share. The allowance is some hundreds of rules, and grows with the flood that they are made against.
+func (a *Accounts) mayRule(s *mail.Stream) bool {
+	return s.IsRule() && a.ruled[nameOf(a, s.Recipient)] < 8*largest+a.ledger.Totals.Mailbox(s.Recipient)/parts
 }
 
 // diskRoom is Room, as far as the node's disk goes.
@@ -219,7 +236,8 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 	}
 	room := a.part()/int64(max(len(a.pairs), 1)) - own.total
 	// Whoever is read promptly goes on, however small the shares are. But heads take room too, and reading does not free them.
-	if own.unread == 0 && own.total < largest && a.inboxes < tightAt*a.part() {
+	prompt := own.unread == 0 && own.total < largest
+	if (prompt || a.mayRule(s)) && a.inboxes < tightAt*a.part() {
 		return max(room, largest)
 	}
 	return room

@@ -1,6 +1,7 @@
 package space_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -103,4 +104,46 @@ func TestOnlyAFreshAnswerHasMailRefused(t *testing.T) {
 	expect("after one message", 1, false)
 	now = now.Add(2 * time.Second)
 	expect("once the answer is old", 3, true)
+}
+
+func TestRulesHaveAnAllowanceOfTheirOwnInAFlood(t *testing.T) {
+	for name, ownMail := range map[string]int64{"only rules": 0, "and mail to itself": 2 * mailbox} {
+		a := open()
+		for i := range 6000 {
+			charge(a, &mail.Stream{Sender: quorum.PublicKey{9, byte(i), byte(i >> 8)}}, part/1000)
+		}
+		rule, made := from(1), 0
+		rule.Recipient = mail.AddressOf(rule.Sender)
+		charge(a, rule, ownMail)
+		copy(rule.Nonce[:], mail.RuleNonce)
+		for ; made < 10_000 && !a.Full(rule); made++ {
+			charge(a, rule, 1000)
+		}
+		if !a.Crowded() || made < 200 || made > 1000 {
+			t.Errorf("%s: there was room for %d rules", name, made)
+		}
+	}
+}
+
+func TestFilesThatFillAMailboxAreFinishedInTurn(t *testing.T) {
+	const size, senders = 16, 6 // four of the files fit
+	source, destination := deliverytest.Sections(t, 5)
+	n, bob := destination[0], destination.Identity("bob")
+	text := strings.Repeat("x", mail.PartSize)
+	each := int64(stream.Size(&mail.Message{}) + mail.PartSize)
+	var streams []mail.Stream
+	for i := range senders {
+		written := source.Write(source.Identity(fmt.Sprint(i)), bob, slices.Repeat([]string{text}, 11+i/5)...)
+		n.Store(mail.Inbox, written)
+		streams = append(streams, written.Stream)
+	}
+	a := space.Open(n.Ledger, space.Limits{Disk: 16 * part, Mailbox: 4 * size * each})
+	for i := range streams {
+		if finishes := a.Room(&streams[i]) >= (size-12)*each; finishes != (i == senders-1) {
+			t.Errorf("sender %d has room for %d bytes", i, a.Room(&streams[i]))
+		}
+	}
+	if 4*space.LargestFile > 264<<20 {
+		t.Errorf("four files of %d bytes do not fit the default mailbox", space.LargestFile)
+	}
 }

@@ -1,0 +1,22 @@
+package call
+
+import "github.com/lanternet/lanternet/mail"
+
+const (
+	// AckBytes is about the size of an acknowledgement, in a request or in memory.
+	AckBytes = 256
+	// AcksAtOnce is how many a client puts in one call, which takes the slowest line about 2 s.
+	AcksAtOnce = 256
+	// ListedBytes bounds a page of a listing.
+	ListedBytes = 64 << 10
+	// FirstListedBytes bounds the first page, for which a client asks all members at once.
+	FirstListedBytes = 4 << 10
+)
+
+// ListedSize is about what a stream takes in a listing.
+func ListedSize(stream mail.Stream) int {
+	if stream.IsRule() {
+		return 384
+	}
+	return 128
+}
