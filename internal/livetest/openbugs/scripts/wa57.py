@@ -11,7 +11,7 @@ from pathlib import Path
 from rig import CONTROL, IDENTITIES, PROGRAM, Gateway, each, identity, local, network, now, run, say
 
 TILLS = range(12)
-SLOW_DISK = "strace -f -o /dev/null --seccomp-bpf -e fdatasync -e inject=fdatasync:delay_enter=200ms".split()
+SLOW_DISK = "strace -f -o /dev/null --seccomp-bpf -e fdatasync -e inject=fdatasync:delay_enter=200ms"
 
 
 def show() -> str | None:
@@ -28,7 +28,8 @@ def show() -> str | None:
         log, flags = Path(f"recv{till}.log"), ["--as", "shop", "--identities", f"till{till}"]
         reader = local.spawn(log, PROGRAM, "recv", f"customer{till}", "--count", "2", "--json", "--timeout", "25s")
         time.sleep(2)
-        sender = local.spawn(Path("send.log"), *SLOW_DISK, PROGRAM, "send", customers[till], "by till", *flags)
+        send = [PROGRAM, "send", customers[till], "by till", *flags]
+        sender = local.spawn(Path("send.log"), *SLOW_DISK.split(), *map(str, send))
         time.sleep(0.25 * till)
         assert gateway.post(customers[till], f"post-{till}") == 200 and sender.wait() == 0 and reader.wait() == 0
         return any(json.loads(line).get("late") for line in log.read_text().splitlines() if line.startswith("{"))
