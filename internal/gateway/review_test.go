@@ -22,15 +22,15 @@ func TestAReviewCoversAllReceiptsAndHoldsUpNoNewOne(t *testing.T) {
 			return err
 		}))
 		check(t, j.review(config.Client.Network))
-		places, _, err := j.unstamped()
+		places, _, err := j.queued(unstampedBucket)
 		check(t, err)
 		check(t, j.db.Update(func(tx *boltfile.Tx) error {
 			for _, place := range places {
 				judged[string(tx.Bucket(unstampedBucket).Get(place))] = true
 			}
-			return queueForStamp(tx, fmt.Append(nil, "new-", batch))
+			return queueReceipt(tx, unstampedBucket, fmt.Append(nil, "new-", batch))
 		}))
-		check(t, errors.Join(j.keepStamps(config.Client.Network, places, nil), j.close()))
+		check(t, errors.Join(j.keepStamps(config.Client.Network, unstampedBucket, places, nil), j.close()))
 		if batch > 0 && !judged[fmt.Sprint("new-", batch-1)] {
 			t.Fatalf("batch %d lacks the receipt that came during the one before", batch)
 		}

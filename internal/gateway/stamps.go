@@ -40,11 +40,11 @@ func awaitStamp(tx *boltfile.Tx, r *record) error {
 	if r.Dossier == nil {
 		return nil
 	}
-	return queueForStamp(tx, []byte(r.Key))
+	return queueReceipt(tx, unstampedBucket, []byte(r.Key))
 }
 
-func queueForStamp(tx *boltfile.Tx, key []byte) error {
-	bucket := tx.Bucket(unstampedBucket)
+func queueReceipt(tx *boltfile.Tx, queue, key []byte) error {
+	bucket := tx.Bucket(queue)
 	place, err := bucket.NextSequence()
 	return errors.Join(err, bucket.Put(binary.BigEndian.AppendUint64(nil, place), key))
 }
@@ -77,7 +77,7 @@ func (j *journal) review(n *chain.Network) error {
 		records := tx.Bucket(recordBucket).Cursor()
 		key, _ := records.Seek(from)
 		for ; key != nil && room > 0; key, _ = records.Next() {
-			room, err = room-1, errors.Join(err, queueForStamp(tx, bytes.Clone(key)))
+			room, err = room-1, errors.Join(err, queueReceipt(tx, unstampedBucket, bytes.Clone(key)))
 		}
 		if key == nil {
 			return errors.Join(err, marks.Delete(reviewFromKey))
@@ -92,13 +92,13 @@ type keptReceipt struct {
 	was     []byte
 	dossier *client.Dossier
 	former  []byte // its file before a renewal, if a seal could have saved that
-	again   bool   // it is not whole, and may yet become so
+	next    []byte // the queue in which it is to wait, if it is not whole and may yet become so
 }
 
-// unstamped returns the first places in that bucket, and their receipts.
-func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err error) {
+// queued returns the first places in a queue, and their receipts.
+func (j *journal) queued(queue []byte) (places [][]byte, receipts []keptReceipt, err error) {
 	err = j.db.View(func(tx *boltfile.Tx) error {
-		cursor := tx.Bucket(unstampedBucket).Cursor()
+		cursor := tx.Bucket(queue).Cursor()
 		for place, key := cursor.Seek(nil); place != nil && len(places) < stampBatch; place, key = cursor.Next() {
 			places = append(places, bytes.Clone(place))
 			r, err := read(tx, key)
@@ -116,10 +116,10 @@ func (j *journal) unstamped() (places [][]byte, receipts []keptReceipt, err erro
 
 // keepStamps frees some places, and saves each receipt that has a stamp, unless its record has changed meanwhile.
 // The receipts have been judged by a network, and stay queued if a review by another has overtaken them.
-func (j *journal) keepStamps(n *chain.Network, places [][]byte, receipts []keptReceipt) error {
+func (j *journal) keepStamps(n *chain.Network, queue []byte, places [][]byte, receipts []keptReceipt) error {
 	return j.db.Update(func(tx *boltfile.Tx) (err error) {
 		for _, place := range places {
-			err = errors.Join(err, tx.Bucket(unstampedBucket).Delete(place))
+			err = errors.Join(err, tx.Bucket(queue).Delete(place))
 		}
 		reviewed := isReviewed(tx, n)
 		for _, kept := range receipts {
@@ -127,7 +127,9 @@ func (j *journal) keepStamps(n *chain.Network, places [][]byte, receipts []keptR
 			if gone != nil || !bytes.Equal(r.Dossier, kept.was) {
 				continue
 			}
-			if kept.again || !reviewed {
+			if kept.next != nil {
+				err = errors.Join(err, queueReceipt(tx, kept.next, []byte(r.Key)))
+			} else if !reviewed {
 				err = errors.Join(err, awaitStamp(tx, r))
 			}
 			if kept.dossier.Stamp != nil {
@@ -184,6 +186,9 @@ func (g *Gateway) stampRest() {
 	defer cancel()
 	for {
 		count, err := g.stampBatch(ctx)
+		if err == nil && count == 0 {
+			count, err = g.renewBatch(ctx)
+		}
 		if err != nil && !errors.Is(err, errClosed) {
 			g.log.Warn("some receipts have no stamp: start the gateway again before their keys expire", "reason", err)
 		}
@@ -193,36 +198,29 @@ func (g *Gateway) stampRest() {
 	}
 }
 
-// stampBatch returns how many places it has dealt with.
+// stampBatch returns how many places it has dealt with. It leaves lapsed receipts to keepRenewing.
 func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
 	n := g.network()
 	if err := g.mustSave(g.journal.review(n)); err != nil {
 		return 0, err
 	}
-	places, receipts, err := g.journal.unstamped()
+	places, receipts, err := g.journal.queued(unstampedBucket)
 	if err != nil || len(places) == 0 {
 		return 0, err
 	}
 	receipts = slices.DeleteFunc(receipts, func(kept keptReceipt) bool { return isWhole(n, kept.dossier) })
 	ctx, cancel := context.WithTimeout(ctx, batchTime)
 	defer cancel()
-	stamping := g.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool {
-		return !hasExpired(n, d) || !d.NeedsStamp(n) // Founders can be asked at any time.
-	})...)
-	var lapsed []*keptReceipt
-	for i := range receipts {
-		if hasLapsed(n, receipts[i].dossier) {
-			lapsed = append(lapsed, &receipts[i])
+	err = g.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool { return !hasExpired(n, d) })...)
+	for i, kept := range receipts {
+		if hasLapsed(n, kept.dossier) {
+			receipts[i].next = lapsedBucket
+		} else if err != nil && !isWhole(n, kept.dossier) {
+			receipts[i].next = unstampedBucket
 		}
 	}
-	sealing, renewing := g.renew(ctx, n, lapsed)
-	unanswered := ctx.Err() != nil || sealing != nil || errors.Is(renewing, context.DeadlineExceeded)
-	err = errors.Join(stamping, sealing, renewing)
-	for i, kept := range receipts {
-		hopeless := !unanswered && slices.Contains(lapsed, &receipts[i])
-		receipts[i].again = err != nil && !hopeless && !isWhole(n, kept.dossier)
-	}
-	return len(places), errors.Join(err, g.mustSave(g.journal.keepStamps(n, places, receipts)))
+	defer signal(g.lapsed)
+	return len(places), errors.Join(err, g.mustSave(g.journal.keepStamps(n, unstampedBucket, places, receipts)))
 }
 
 func dossiersOf(receipts []keptReceipt, which func(*client.Dossier) bool) (dossiers []*client.Dossier) {
@@ -269,6 +267,8 @@ func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossi
 	if err != nil || dossier.Stamp == had && len(dossier.Founders) == proofs {
 		return err
 	}
-	kept.again = !isWhole(n, dossier)
-	return g.mustSave(g.journal.keepStamps(n, nil, []keptReceipt{kept}))
+	if !isWhole(n, dossier) {
+		kept.next = unstampedBucket
+	}
+	return g.mustSave(g.journal.keepStamps(n, nil, nil, []keptReceipt{kept}))
 }

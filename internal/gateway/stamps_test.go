@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
@@ -12,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // foundersSum returns a receipt as the founders made one before wire format 3, with a stamp from after the upgrade.
@@ -38,8 +41,47 @@ func TestAReceiptStaysQueuedUntilItsFoundersHaveAnswered(t *testing.T) {
 		return errors.Join(write(tx, r), awaitStamp(tx, r))
 	}))
 	g.stampBatch(expired(context.DeadlineExceeded))
-	if _, receipts, err := g.journal.unstamped(); err != nil || len(receipts) == 0 {
-		t.Errorf("the gateway will not ask again: %v", err)
+	g.renewBatch(expired(context.DeadlineExceeded))
+	isQueued := func(queue []byte) bool {
+		_, receipts, err := g.journal.queued(queue)
+		return err == nil && len(receipts) > 0
+	}
+	if !isQueued(unstampedBucket) && !isQueued(lapsedBucket) {
+		t.Error("the gateway will not ask again")
 	}
 	check(t, g.journal.forget("a")) // or Close would ask again
+}
+
+// No node answers, as when the recipients' sections are down. A receipt that needs no node is queued last.
+func TestRenewalsHoldUpNoOtherReceipt(t *testing.T) {
+	g, b := open(t, offline(t)), chaintest.New(chaintest.Config{})
+	g.stop(client.ErrClosed)
+	g.tasks.Wait()
+	check(t, g.journal.review(g.network()))
+	const lapsed = stampBatch + 7
+	d := foundersSum(t, b)
+	d.Key, d.Stamp, d.Receipt.Attestation.Stream.Sender = nil, nil, quorum.PublicKey(g.Identity())
+	check(t, g.journal.db.Update(func(tx *boltfile.Tx) (err error) {
+		for i := range lapsed {
+			r := &record{Key: fmt.Sprint(i), To: bob, State: delivered, Dossier: d.File()}
+			err = errors.Join(err, write(tx, r), awaitStamp(tx, r))
+		}
+		return errors.Join(err, awaitStamp(tx, &record{Key: "deleted", Dossier: d.File()}))
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+	for _, want := range []int{stampBatch, lapsed + 1 - stampBatch, 0} {
+		if count, err := g.stampBatch(ctx); count != want || err != nil {
+			t.Fatalf("a batch has dealt with %d receipts, want %d: %v", count, want, err)
+		}
+	}
+	_, _ = g.renewBatch(expired(context.DeadlineExceeded))
+	defer g.journal.close() // or Close would ask again
+	waiting := 0
+	check(t, g.journal.db.View(func(tx *boltfile.Tx) error {
+		return tx.Bucket(lapsedBucket).ForEach(func(_, _ []byte) error { waiting++; return nil })
+	}))
+	if waiting != lapsed {
+		t.Errorf("%d receipts wait for their renewal, want %d", waiting, lapsed)
+	}
 }
