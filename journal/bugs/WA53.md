@@ -8,6 +8,11 @@ State: open.
 
 **Cause.** The count knows only what has been yielded, and in TypeScript only what has been acknowledged.
 
-**Fix.** None has been built. Counting what is parked or queued would leave out the pages that are still on the line. A reader could instead ask about its streams again whenever the total has grown, and skip what is gone, but it would then drop mail that it has.
+**Fix.** None is kept. We tried having the Go client begin its reading anew whenever `Missed` had grown. The test below then adds up, with one letter read and two missed, and the other tests of `Missed` pass. It was dropped for two reasons:
+
+- It makes the count true by throwing away two letters that the reader has, and that nobody can serve again.
+- By reading, a letter that is yielded while members are being asked, or to a reader that is already waiting, is still counted.
+
+Counting what is parked or queued would leave out the pages that are still on the line. What is left to try is a total that may fall again, which `recv`'s saved totals and the gateway's key log would have to allow for.
 
 **Test.** `TestMailThatIsStillYieldedIsNotMissed`, in `client`, is expected to fail.
