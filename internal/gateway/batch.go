@@ -156,6 +156,7 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 		group.Go(func() {
 			var unsettled []*record // a pending one too, since the call that has begun it may yet refuse it
 			for _, i := range line {
+				g.takeOver(r.Context(), &attempts[i])
 				if a := &attempts[i]; a.isNew() || a.isPending() {
 					unsettled = append(unsettled, a.posted)
 				}

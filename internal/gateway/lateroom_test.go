@@ -1,16 +1,53 @@
 package gateway
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"testing"
-
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"time"
 )
 
+// refusesAPost reports what a new key is told, while the keeper has no chores.
+func (u *user) refusesAPost() (full bool) {
+	k := &keeper{keyLog: u.log, chores: newChoreList(), keeping: u.ctx}
+	posting, answered := context.WithCancel(u.ctx)
+	var caller sync.WaitGroup
+	caller.Go(func() {
+		full = u.log.staysFull(u.ctx)
+		answered()
+		signal(k.chores.wake)
+	})
+	for posting.Err() == nil {
+		u.check(k.rest(false))
+	}
+	caller.Wait()
+	return full
+}
+
 func TestAFullLogHasRoomAsSoonAsItsKeysAreDeleted(t *testing.T) {
-	withUser(t, LeastMailbox, func(u *user) {
-		u.fillWithABacklog(1, func() {
-			knownbug.Expect(u.t, "HG65", "still full", knownbug.If(u.log.isFull(), "the log is still full"))
-			u.rest()
+	for _, lag := range []int{1, 2, 100} {
+		t.Run(fmt.Sprint(lag), func(t *testing.T) {
+			withUser(t, LeastMailbox, func(u *user) {
+				u.fillWithABacklog(lag, func() {
+					for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(refusalPoll) {
+						u.settle(nil)
+						if u.refusesAPost() {
+							u.t.Fatal("a new key is refused, though all keys are deleted")
+						}
+					}
+				})
+			})
 		})
+	}
+}
+
+func TestALogThatIsFullOfLiveKeysRefusesAtOnce(t *testing.T) {
+	withUser(t, LeastMailbox, func(u *user) {
+		u.fill(maxClaims)
+		began := time.Now()
+		if !u.log.staysFull(u.ctx) || time.Since(began) > 0 {
+			u.t.Errorf("a new key is taken, or has waited: %v", time.Since(began))
+		}
 	})
 }

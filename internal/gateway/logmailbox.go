@@ -25,6 +25,8 @@ const (
 	refusalPoll = 250 * time.Millisecond
 	// drainPause follows a drain that is incomplete, which may have ended at once.
 	drainPause = 5 * time.Second
+	// reofferTime is how long after a cleaning the writers have to offer their refused letters again.
+	reofferTime = 15 * time.Second
 )
 
 var (
@@ -60,8 +62,9 @@ type logMailbox struct {
 	reader  pageReader
 	writers [maxWriters]pageWriter
 	refused [maxWriters]atomic.Bool
-	room    chan struct{} // has an element once a letter that was refused has been taken
-	late    atomic.Bool   // such a letter has been taken since the last reading began
+	room    chan struct{}             // has an element once a letter that was refused has been taken
+	late    atomic.Bool               // such a letter has been taken since the last reading began
+	freed   atomic.Pointer[time.Time] // when a cleaning last made room
 	log     *slog.Logger
 	former  formerUses
 	// unreadable is why the reading that is under way has not ended, or nil.
@@ -91,6 +94,21 @@ type logLetter struct {
 
 // isFull reports whether the mailbox has room only for what makes room.
 func (m *logMailbox) isFull() bool { return m.refused[0].Load() || m.refused[1].Load() }
+
+// staysFull is like isFull, but first waits for the room that a cleaning has just made. Only a refused letter that
+// is taken shows that there is room.
+func (m *logMailbox) staysFull(ctx context.Context) bool {
+	for m.isFull() {
+		freed := m.freed.Load()
+		if freed == nil || time.Since(*freed) > reofferTime {
+			return true
+		}
+		if err := pause(ctx, refusalPoll); err != nil {
+			return true
+		}
+	}
+	return false
+}
 
 // refresh returns once the keySet has all that had been written when it began, by any copy of the gateway.
 // It spares a reading unless there is a letter that it has neither read nor written.
@@ -258,6 +276,7 @@ func signal(c chan struct{}) {
 
 // drop acknowledges the oldest letters, so many.
 func (m *logMailbox) drop(ctx context.Context, count int) error {
+	defer func() { m.freed.Store(new(time.Now())) }()
 	return cmp.Or(m.reader.AckInStream(m.letters.remove(count)...), m.reader.Flush(ctx))
 }
 

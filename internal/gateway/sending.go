@@ -32,6 +32,12 @@ func (g *Gateway) send(ctx, patience context.Context, posted *record) (*record, 
 			return nil, err
 		}
 	}
+	r, err := g.conclude(ctx, patience, &a)
+	if err != nil || r.State != unknown {
+		return r, err
+	}
+	a.known, a.err = r, nil
+	g.takeOver(ctx, &a)
 	return g.conclude(ctx, patience, &a)
 }
 
@@ -64,6 +70,7 @@ func (g *Gateway) submit(records ...*record) error {
 	if len(records) == 0 {
 		return nil
 	}
+	full := g.keyLog.staysFull(g.open)
 	// The wait for the turn counts, so callers behind a file wait side by side.
 	patience, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
 	defer cancel()
@@ -73,7 +80,7 @@ func (g *Gateway) submit(records ...*record) error {
 	switch {
 	case err != nil || len(fresh) == 0:
 		return g.mustSave(err)
-	case g.keyLog.isFull():
+	case full:
 		return g.mustSave(g.journal.refuseAll(fresh, errLogFull))
 	case len(g.turns.of(to).unsent) > 0:
 		return g.mustSave(g.journal.refuseAll(fresh, errBacklog))

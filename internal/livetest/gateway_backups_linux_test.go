@@ -28,18 +28,24 @@ type backlog struct {
 
 func (g *gatewayProcess) postBacklog(name string) *backlog {
 	b := &backlog{gatewayProcess: g, reader: g.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})}
-	var batch []map[string]any
 	for i := range 80 {
 		b.keys = append(b.keys, fmt.Sprint(name, "-", i))
-		text := fmt.Sprintf("%-60000s", b.keys[i])
-		batch = append(batch, map[string]any{"key": b.keys[i], "to": b.reader.Identity(), "text": text})
 	}
-	body, _ := json.Marshal(batch)
+	body := b.batch()
 	if answer := g.fetch(http.StatusOK, "POST", "/v1/batches?wait=0", "", body); strings.Contains(string(answer), "refused") {
 		g.Fatalf("the batch gets %s", answer)
 	}
 	g.answers(http.StatusOK, http.MethodGet, b.keys[0], b.reader.Identity())
 	return b
+}
+
+func (b *backlog) batch() []byte {
+	var batch []map[string]any
+	for _, key := range b.keys {
+		batch = append(batch, map[string]any{"key": key, "to": b.reader.Identity(), "text": fmt.Sprintf("%-60000s", key)})
+	}
+	body, _ := json.Marshal(batch)
+	return body
 }
 
 // readUpTo reads until so many messages have come, and waits for the gateway to have the last one's receipt.
@@ -139,6 +145,56 @@ func gatewaySendsWhatALostCopyHadClaimed(l *live) {
 	key := b.keys[len(b.keys)-1]
 	answer := g.post(key, b.reader.Identity(), fmt.Sprintf("%-60000s", key), 30)
 	knownbug.Expect(l, "GS3", "unknown", knownbug.If(answer.State != "pending", "the key is %s", answer.State))
+}
+
+func (b *backlog) isDelivered(key string) bool {
+	status, _ := b.ask(http.MethodGet, "/v1/messages/"+key, "", "")
+	return status == http.StatusOK
+}
+
+func (b *backlog) readAll() error {
+	for letter, err := range b.reader.Receive(b.ctx) {
+		if err := errors.Join(err, b.reader.Ack(letter)); err != nil {
+			return err
+		}
+		b.read = append(b.read, strings.TrimSpace(string(letter.Payload)))
+		if len(b.read) == len(b.keys) {
+			break
+		}
+	}
+	return b.reader.Flush(b.ctx)
+}
+
+// One backlog is posted again key by key, and another as a batch.
+func gatewaySendsALostBacklogThatIsPostedAgain(l *live) {
+	l.name("me", "00")
+	g := l.gateway()
+	for _, way := range []string{"singly", "batch"} {
+		b := g.postBacklog(way)
+		g.kill()
+		l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+		g.start()
+		g.answers(http.StatusOK, http.MethodGet, b.keys[0], b.reader.Identity()) // it has read its log
+		read := make(chan error, 1)
+		go func() { read <- b.readAll() }() // the backlog is larger than the mailbox
+		for _, key := range b.keys {
+			for end := time.Now().Add(time.Minute); !b.isDelivered(key) && time.Now().Before(end); {
+				if way == "batch" {
+					g.fetch(http.StatusOK, "POST", "/v1/batches", "", b.batch())
+				} else {
+					g.post(key, b.reader.Identity(), fmt.Sprintf("%-60000s", key), 30)
+				}
+			}
+			g.answers(http.StatusOK, http.MethodGet, key, b.reader.Identity())
+		}
+		l.check(<-read)
+		if !slices.Equal(b.read, b.keys) {
+			l.Fatalf("%s: the recipient has read %q", way, b.read)
+		}
+		for letter, err := range b.reader.Drain(l.ctx) {
+			l.Fatalf("%s: the recipient also has %.20q: %v", way, letter.Payload, err)
+		}
+	}
 }
 
 func gatewaysOfTwoDevicesSendAKeyOnce(l *live) {

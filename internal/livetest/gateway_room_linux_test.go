@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/node"
@@ -90,13 +89,6 @@ func gatewayOutgrowsItsMailbox(l *live) {
 			}
 		}
 	})
-	// The log has no room at once (HG65), but must have it soon.
-	for end := time.Now().Add(time.Minute); g.outcome("after", bob, "after").State == "refused"; {
-		if time.Now().After(end) {
-			l.Fatal("a new key is refused a minute after the deletions")
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
 	g.answers(http.StatusOK, http.MethodPost, "after", bob)
 
 	g.restart(false, restore)

@@ -18,7 +18,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA43](WA43.md): If a device was removed under 626e01b6, and another has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
-- [GS3](GS3.md): If a gateway's disk is lost with messages that are claimed in its key log and in no backup, their keys get 410 for good. Those that had not left never arrive, even if they are posted again. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
+- [GS3](GS3.md): If a gateway's disk is lost with unsent messages that are claimed in its key log and in no backup, only plain messages that are posted again in order arrive. The keys of the others, and of those behind them, get 410. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
 - [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
@@ -46,7 +46,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [HG66](HG66.md): At 256 kbit/s upstream, a reader that holds over 20,000 unacknowledged streams gets no more mail, and its drains end as incomplete. (`TestTheLargestSubscriptionCrossesASlowLine`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
-- [HG65](HG65.md): After the keys of a full log have been deleted, new ones can get 429 until it has been cleaned. (`TestAFullLogHasRoomAsSoonAsItsKeysAreDeleted`)
 - [HG64](HG64.md): If an identity's first readers start at once while their section gives no receipts, all can be told that they are not listed. No mail is lost. (`TestAFirstReaderOutlastsARivalThatHasStopped`)
 
 ## A node stays down or out
