@@ -230,3 +230,27 @@ func TestACheckOfARankTellsOnlyOfHigherOnesToItsRecipient(t *testing.T) {
 		}
 	}
 }
+
+// A restarted sender must find all its accepted messages cleared, or its next would wait for their receipts.
+func TestACheckOfARankNamesTheLastHeldMessageOfThatRank(t *testing.T) {
+	t.Parallel()
+	for _, receipted := range []int{0, 10} {
+		w := newNetwork(t, 1).warm()
+		member, s := w.nodes[0], w.writer(0)
+		for sent := range 20 {
+			if sent == receipted {
+				stop(w.nodes[seats:])
+			}
+			w.call(member, w.ranked(&s, 101))
+			w.run(time.Second)
+			request := w.marks(member, s.secret, call.Question{Streams: []mail.Stream{s.stream}, Floor: 93})
+			id := w.call(member, request)
+			w.run(time.Second)
+			word, _ := w.wordOf(member, id, request)
+			namesLast := word.Past.Top.Hash == s.at.Hash && word.Past.Top.SignedBy(w.Network, s.stream.Sender)
+			if sent >= receipted && !namesLast {
+				t.Errorf("after %d receipts the member does not name message %d, its last", receipted, s.at.Number)
+			}
+		}
+	}
+}

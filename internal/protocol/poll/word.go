@@ -184,7 +184,20 @@ func (ps *Polls) topAbove(s *mail.Stream, floor uint64) mail.SignedRank {
 	if top.Rank <= floor {
 		return mail.SignedRank{}
 	}
+	if last := ps.lastHeld(s); last.Rank == top.Rank {
+		return last // a restarted sender takes only the messages up to the named one as checked
+	}
 	return top
+}
+
+// lastHeld returns the rank of an outbox's last message, if that awaits its receipt.
+func (ps *Polls) lastHeld(s *mail.Stream) mail.SignedRank {
+	e := ps.Ledger.Get(mail.Outbox, *s)
+	last := ps.Ledger.First(e, max(e.Head.Number, 1)-1, e.Head.Number, 1)
+	if len(last) == 0 {
+		return mail.SignedRank{}
+	}
+	return mail.SignedRank{Rank: last[0].Rank, Hash: e.Head.Hash, Signature: last[0].Signature}
 }
 
 // forgotten reports whether the section may have forgotten a stream that an asker has had receipts for, or is
