@@ -25,6 +25,8 @@ Only the last was built. The others were worked through on paper.
 | A question of its own, whose word is empty unless a rank is too high | Members differ while a busy stream's receipts spread, and a poll beside a silent member waits for its timeout. |
 | Ranks rise after each question | A stream's own last rank fails the check, or hides another client's that ties with it. |
 | A rank that is a queued message's own clears up to there | After a crash, accepted mail holds up the rest until its destination is back. |
+| A stream's last held message wins a tie | The same, if that mail's ranks tie ([HG69](bugs/HG69.md)). |
+| Checks go on while a receipt is awaited | Only the first letter for a section that is down is accepted ([HG71](bugs/HG71.md)). |
 | The margin of 8 | A message that was signed again can bear a rank just above the one that the outbox has. |
 | The question fails over as a send does | Two silent members cost 1.27 s, since the question and the message each met one. |
 

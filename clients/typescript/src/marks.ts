@@ -292,12 +292,12 @@ function askOutboxes<T>(section: Section, identity: Identity, places: Place[], n
 }
 
 /** Learns what comes before the message after the first of some places, and for each place whether the section has lost it. */
-export function askPast(section: Section, identity: Identity, places: Place[], history: History) {
+export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal) {
   const floor = history.known ? 0n : history.tick();
   return askOutboxes(section, identity, places, (roster) => {
     const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history)];
     return (from, word) => (learn(from, word), tally(from, word));
-  }, floor);
+  }, floor, signal);
 }
 
 /** How long a question is pursued for which nothing waits. Its answer comes with the next one that is needed. */

@@ -31,11 +31,12 @@ export function tallyCleared(roster: Hex[], floor: bigint, waiting: Hex[]): Tall
 /**
  * Resolves with how many of a stream's waiting messages are ranked after all that had a receipt when they were sent.
  * `rank` is that of the first, after which the others are read. `waiting` is called as the question leaves.
+ * There is no count if the signal ends first, or the client is closed.
  */
-export async function checkRank(section: Section, identity: Identity, stream: Stream, rank: bigint, waiting: () => Hex[]) {
+export function checkRank(
+  section: Section, identity: Identity, stream: Stream, rank: bigint, waiting: () => Hex[], signal?: AbortSignal,
+): Promise<number | undefined> {
   const floor = rank > margin ? rank - margin : 1n;
   const topic = { box: "outbox" as const, streams: [stream], floor, device: onlyDevice, acks: [] };
-  const cleared = await canvass(section, identity, topic, (roster) => tallyCleared(roster, floor, waiting()));
-  if (cleared === undefined) throw section.around.closed.reason;
-  return cleared;
+  return canvass(section, identity, topic, (roster) => tallyCleared(roster, floor, waiting()), signal);
 }

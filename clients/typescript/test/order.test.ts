@@ -328,6 +328,51 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(bob)).map(text), ["0", "held up", "2", "3"]);
   });
 
+  for (const between of [[], ["ahead"]]) {
+    const name = `a message leaves while the one before lacks its receipt, beside ${between.length} of a faster clock`;
+    test(name, { timeout: 60_000 }, async (t) => {
+      const [alice, bob] = [new Identity(), await open(t, new Identity())];
+      const [sender, fast, to] = [await open(t, alice), await open(t, alice), `${bob.identity}`];
+      await fast.send(to, "0");
+      let [arrived, offered] = [() => {}, () => {}];
+      const [arrival, offer] = [new Promise<void>((go) => (arrived = go)), new Promise<void>((go) => (offered = go))];
+      const { fetch } = globalThis;
+      t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+        const response = await fetch(url, request);
+        const sends = (word: string) => url.endsWith("/Send") && Buffer.from(request.body as Uint8Array).includes(word);
+        if (sends("the next")) offered();
+        if (!sends("held up")) return response;
+        const body = await response.arrayBuffer();
+        arrived();
+        return offer.then(() => new Response(body));
+      });
+      const first = sender.send(to, "held up", { raw: true });
+      await arrival;
+      for (const content of between) {
+        const { now } = Date;
+        const clock = t.mock.method(Date, "now", () => now() + 60_000);
+        await fast.send(to, content, { onSaved: () => clock.mock.restore() });
+      }
+      await Promise.all([first, sender.send(to, "the next", { raw: true })]);
+      assert.deepEqual((await drain(bob)).map(text), ["0", "held up", ...between, "the next"]);
+    });
+  }
+
+  test("a copy that lacks a delivered message goes on after another client's mail", { timeout: 60_000 }, async (t) => {
+    const [alice, bob, store] = [new Identity(), await open(t, new Identity()), memoryStore()];
+    const [sender, to] = [await open(t, alice, { store }), `${bob.identity}`];
+    await sender.send(to, "1");
+    const streams = [...(await store.load())].filter(([name]) => name.startsWith("stream-"));
+    await sender.send(to, "2");
+    await assert.rejects(sender.send(to, "3", { onSaved: () => void sender.close() }));
+    await sender.close();
+    for (const [name, value] of streams) await store.put(name, value);
+    const other = await open(t, alice);
+    for (const content of "ab") await other.send(to, content);
+    await (await open(t, alice, { store })).send(to, "4");
+    assert.deepEqual((await drain(bob)).map(text), [..."12ab34"]);
+  });
+
   test("a copy gets the receipt of a message that it never ranked", async (t) => {
     const [alice, bob, [store, copy]] = [new Identity(), new Identity(), copiedAt(1)];
     await (await open(t, alice, { store })).send(bob.toString(), "1");
