@@ -17,3 +17,4 @@ State: fixed.
 **Tries that failed.** Counting only those who had said that they stay. A node then went before the third answer had come.
 
 **Attacked.** An independent test cut a waiting member off for 3 s. It took its section for stopped, and went. A member that has answered now counts as gone only after a minute (`TestAMemberThatIsNeededWaitsThroughAnOutage`). A node that is cut off at the moment of its SIGTERM still goes after 2 s.
+It also stopped all 25 members 0.3 s apart, and the last 17 waited to evict the first. Announced stops no longer count once nobody stays (`TestASectionThatIsStoppedInALoopWaitsForNoEviction`).

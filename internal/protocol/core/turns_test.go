@@ -112,3 +112,14 @@ func (w *network) stopInTurn(nodes []*node, gap time.Duration) {
 		w.run(100 * time.Millisecond)
 	}
 }
+
+func TestASectionThatIsStoppedInALoopWaitsForNoEviction(t *testing.T) {
+	t.Parallel()
+	const gap = 300 * time.Millisecond
+	w := restoringNetwork(t, 0, 25)
+	began := w.now
+	w.stopInTurn(w.nodes, gap)
+	if took := w.now.Sub(began); took > 25*gap+3*time.Second {
+		t.Errorf("the last member stopped after %v", took)
+	}
+}

@@ -114,55 +114,60 @@ func (t *Turns) Stopping(from quorum.PublicKey, m *peer.Stopping, sure bool) {
 // weigh takes the node's turn if that has come.
 func (t *Turns) weigh() {
 	roster := t.atlas.Own().Roster
-	silent, ahead, staying := t.count(roster)
+	others, waited := t.count(roster), t.env.Now.Sub(t.queued)
 	third := len(roster) - roster.Quorum()
-	if staying > 0 && t.env.Now.Sub(t.queued) < answerWithin {
-		staying += silent // This is no stop of the whole section, and the others' answers may be on their way.
+	if others.staying > 0 && waited < answerWithin {
+		others.staying += others.silent // This is no stop of the whole section, and their answers may be on their way.
 	}
-	needed := silent+ahead >= third && staying >= leastQuorum
+	needed := others.silent+others.ahead >= third && others.staying >= leastQuorum
 	switch {
-	case silent <= roster.Spare() && !needed:
+	case others.silent <= roster.Spare() && !needed:
 		t.goNow()
-	case t.env.Now.Sub(t.queued) < answerWithin: // Answers may be on their way.
-	case silent-t.interrupted(roster) > third: // The section has stopped already, or this node is cut off.
+	case others.staying == 0 && others.silent-others.stopped <= roster.Spare(): // The whole section is shut down.
 		t.goNow()
-	case t.env.Now.Sub(t.queued) < 2*t.env.Net.Params.Silence:
+	case waited < answerWithin: // Answers may be on their way.
+	case others.silent-others.interrupted > third: // The section has stopped already, or this node is cut off.
+		t.goNow()
+	case waited < 2*t.env.Net.Params.Silence:
 		// The silent get time to be evicted. That takes a quorum whose members have each stayed up for the silence.
-	case silent+ahead < third:
+	case others.silent+others.ahead < third:
 		t.goNow()
 	}
 }
 
-// count returns how many other members are silent, how many are restarting or have an earlier turn, and how many stay.
-func (t *Turns) count(roster quorum.Roster) (silent, ahead, staying int) {
+// tally counts the other members by their last words.
+type tally struct {
+	silent  int
+	ahead   int // are restarting, or have an earlier turn
+	staying int
+
+	// These are among the silent, and spoke within the last two silences.
+	stopped     int // announced their stop
+	interrupted int // answered since the node queued, and may only have a short outage
+}
+
+func (t *Turns) count(roster quorum.Roster) (others tally) {
 	own := roster.Seat(t.env.Self.Key)
 	for seat, member := range roster {
 		last := t.words[member]
 		switch age := t.env.Now.Sub(last.at); {
 		case seat == own:
 		case last.state == peer.Going && age < restartWithin:
-			ahead++
+			others.ahead++
+		case age >= 2*t.env.Net.Params.Silence:
+			others.silent++
 		case age > answerWithin:
-			silent++
+			others.silent++
+			if last.state == peer.Going {
+				others.stopped++
+			} else if !last.at.Before(t.queued) {
+				others.interrupted++
+			}
 		case last.state == peer.Recovering, last.state == peer.Queued && seat < own:
-			ahead++
+			others.ahead++
 		case last.state == peer.Staying:
-			staying++
+			others.staying++
 		}
 	}
-	return silent, ahead, staying
-}
-
-// interrupted counts the silent members that have answered since the node queued, and may only have a short outage.
-func (t *Turns) interrupted(roster quorum.Roster) (count int) {
-	for _, member := range roster {
-		last := t.words[member]
-		if last.state == peer.Going || last.at.Before(t.queued) {
-			continue
-		}
-		if age := t.env.Now.Sub(last.at); age > answerWithin && age < 2*t.env.Net.Params.Silence {
-			count++
-		}
-	}
-	return count
+	return others
 }
