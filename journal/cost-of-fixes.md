@@ -2,7 +2,7 @@
 
 ## From aae01a19 to e8106869
 
-These ran by turns on one quiet machine of 32 cores, as [the manual](../docs/performance.md#a-healthy-network) describes. All six runs passed.
+These ran by turns on one quiet machine of 32 cores, as [the manual](performance-at-626e01b6.md#a-healthy-network) describes. All six runs passed.
 
 | Build | p50 (ms) | p99 (ms) | CPU for a message (ms) | Traffic (kB) |
 |---|---|---|---|---|

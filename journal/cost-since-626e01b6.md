@@ -10,6 +10,15 @@ Each pair of builds ran by turns, three times each, on an idle machine of 32 cor
 |---|---|---|---|
 | [No raw calls for the log](bugs/HG50.md) | baa1d0bb | 33.9, 32.4, 35.7 | 555, 544, 555 |
 | | With the change | 39.9, 42.3, 41.2 | 549, 549, 560 |
+| [A quorum checks every rank](rank-checks.md) | bcab8321 | 39.1, 39.4, 35.3 | 560, 555, 549 |
+| | With the change | 48.0, 47.4, 45.0 | 1,742, 1,982, 1,593 |
+| All up to e900ac60 | 626e01b6 | 35.0, 29.5, 29.4 | 555, 555, 549 |
+| | e900ac60 | 46.6, 45.0, 46.8 | 1,456, 1,318, 1,943 |
+| Those, [kept bodies](bugs/KN7.md) and [slow lines](bugs/HG7.md) | 626e01b6 | 35.0, 29.8, 31.5 | 583, 555, 549 |
+| | cb65cb7e | 47.4, 47.8, 47.5 | 1,868, 1,886, 1,725 |
+
+Together the fixes cost half as much CPU again, and the first two explain that. The others were timed only together.
+The check of ranks takes the p50 from 450 to 640 ms. It takes the p99 to about 770 ms after the first 10 s, and to between 1.7 and 2.8 s in them. That start was not traced.
 
 ## Through each interface
 
@@ -26,4 +35,4 @@ Each pair of builds ran by turns, three times each, on an idle machine of 32 cor
 | By the gateway | 1.57, 1.46, 1.41 | 1.56, 1.57, 1.61 |
 | In TypeScript | 1.67, 1.51, 1.53 | 1.63, 1.49, 1.56 |
 
-So a single message costs 9 ms more at the gateway and in TypeScript, and many cost about the same. Go's single messages ran first, and in one run of each build took nine times as long. That was not traced.
+[The manual](../docs/performance.md#the-interfaces) has a later build. Up to baa1d0bb a single message costs 9 ms more at the gateway and in TypeScript, and many cost about the same. Go's single messages ran first, and in one run of each build took nine times as long. That was not traced.

@@ -1,7 +1,7 @@
 # The speed of each interface
 
 **The problem.** A user found that the gateway took 8 times the Go client's time to send, `recv` 6 times to read, and TypeScript 13 and 32. The aim is at most twice.
-[The performance page](../docs/performance.md#the-interfaces) has figures from a quiet machine. Those here are single runs, with 25 nodes and the clients on three cores of a machine so busy that a run could vary by half. Disks were in memory.
+[The performance page](performance-at-626e01b6.md#the-interfaces) has figures from a quiet machine. Those here are single runs, with 25 nodes and the clients on three cores of a machine so busy that a run could vary by half. Disks were in memory.
 
 | Milliseconds for each of many small messages | Sending, before | After | Reading, before | After |
 |---|---|---|---|---|

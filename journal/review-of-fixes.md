@@ -1,20 +1,26 @@
 # What the reviews of the fixes since 626e01b6 left over
 
-Five independent tests tried to break the fixes on real processes, and read each test that had changed. The bugs that they found have [files](bugs/README.md). This is the rest.
+Nine independent tests tried to break the fixes on real processes, and read each test that had changed. The bugs that they found have [files](bugs/README.md). This is the rest.
 
 ## Tests that became weaker, and are yet to be restored
 
 | Commit | Test | What it no longer checks |
 |---|---|---|
 | e3f99774 | The stored receipt of aae01a19 | It is unstamped, and now verifies only after `stamp`: see [HO1](bugs/HO1.md). |
+| 0dd6a863 | `TestOperatorsFollowTheManual` | A waiting section may take five runs of `rescue`, and not four. |
+| 2d059a66 | `hg5.py` | It may stop filling once one disk is full, and not two. |
+| ee96e956 | `wa42.py`, deleted | Its replacement has fake members. |
+| 5714dedf | `TestWholeRestart/DeadNeighbour`, the turmoil fuzzer and `TestAFewMembersThatAllRestart…` | That a section which restarts beside dead neighbours makes keys. |
 
 ## Failures without a known cause
 
 - A draft of [the mirrors](stamp-mirrors.md) only added idle frames to the simulator. `TestSeeds/6859` (an anchor stayed at an old key), `TestSeeds/306` (a section never split) and `TestLinksRideAlongOnceAfterAStrangersFirstMessage` then failed.
+- The expected failures of `TestFullMachines` depend on the draw. LA3's did not show under one draft. At b3e298e9, AU1's made 9 of 24 members hostile, which the simulator refuses.
 
 ## Not tried by anyone but their author
 
 The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN4, WA7, WA8, WA14, HO11, ST10, HG42 and HG43, and those of 5e60a440 in `recv` and in the node.
+So were KN8, HG6, HG18, HG50, HG61, LO61 to LO65, and the fixes of what the last four reviews found. The fixes in readers met only a general load.
 `tools/audit`, `tools/outsider`, the lab's checker and the vectors do not know the forms that streams and receipts take [after a gap](gaps.md).
 
 ## Leads
@@ -22,7 +28,9 @@ The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN
 - In 1 of 4 runs of the case of [LO64](bugs/LO64.md), the mailbox did not list a returned holder's mail within 180 s.
 - A holder that returns stays evicted once the section has forgotten its stream (3 of 3 runs, no control).
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
-
-## Costs
-
-The fixes on the message path have no timings here yet: 819f8859, 43dad7e6, a02620ed, 75ae9b7a, b50a1a72, e3f99774, c5e55417, 0588b43b, ef109e11 and 67e92001.
+- A member from the lost branch of a fork rejoins about a minute before its mail is readable. With renewals every 20 s it stayed evicted in 3 of 12 runs.
+- With one old disk beside six empty ones, a stream was given up after a rescue if the lost key was learnt before they had copied. Only a draft of [KN7](bugs/KN7.md)'s fix showed that.
+- `network stamps` turns from 7 to 0 when an overlap ends with no log closed. By reading, `revise` takes a stale file and a negative overlap.
+- At 256 kbit/s TypeScript sent up to three times more slowly after 1d436b53. By reading, a salvage still has a fixed time for each page.
+- Two of 16,059 letters from six clients of one identity were falsely marked as late, before [WA57](bugs/WA57.md) was fixed. That run was not repeated.
+- No independent test had real latency or packet loss, or hostile members on real processes.

@@ -254,7 +254,7 @@ Each has 65,000 nodes, which take 15 to 20 minutes of CPU and 10 GB to start. A 
 | `sections-overload` | From 20 to 40 s, 160 cores are offered 14,000 messages a second. | **Missed.** They delivered 1,450 a second, and in the next 10 s 230. Offered 4,000, they delivered 850 and then 190. | 39 min | 20 GB |
 
 The first row is of a longer form, with 64,000 nodes, 1,990 sections, 2,000 messages a second for 60 s and 50,000 recipients, at 627287d. The second is of fbfad32. Each was run once.
-The capacity of those 160 cores has not been measured. [The cause of the miss](flow-control.md#many-sections-on-few-cores) was found on fewer sections. [performance.md](../docs/performance.md#a-hot-section-and-long-paths) has a hot section.
+The capacity of those 160 cores has not been measured. [The cause of the miss](flow-control.md#many-sections-on-few-cores) was found on fewer sections. [performance.md](performance-at-626e01b6.md#a-hot-section-and-long-paths) has a hot section.
 
 The overload can be had at a thirtieth of the cost, on 63 sections: `lanternet-lab scale workloads/sections-overload.json --machines 5` gives the file, and its `rate` sets the load.
 At 21b8048 that network delivered all of 125 messages a second, about 235 of 250, and **85 of 500**.

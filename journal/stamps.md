@@ -31,7 +31,7 @@ An expired key's members can sign any receipt, and retired anchors any checkpoin
 
 ## Figures
 
-[performance.md](../docs/performance.md#stamps) has them. Only the whole was measured. The target's 8,000 leaders send at most 8,000 requests a second to all anchors together (calculated).
+[performance.md](performance-at-626e01b6.md#stamps) has them. Only the whole was measured. The target's 8,000 leaders send at most 8,000 requests a second to all anchors together (calculated).
 The benchmark's peers are on loopback, so they pay no stranger's quota. The checkpoints that receipt files need were not measured at that rate.
 
 ## Not done

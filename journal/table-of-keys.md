@@ -54,7 +54,7 @@ The simulator's prices were fitted again after these three runs. At the new ones
 Some 16 sections each have all their members walk some 27 chains at once, which is at least 10 s of every core (calculated), and overload does not end by itself. We did not find out how much of it is repeated work.
 Asking only a quorum and two spares to sign would save about a quarter. Full machines now ask only a quorum and one more ([CO4](bugs/CO4.md)).
 
-On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. At the full size, on a host that was short of CPU, [both workloads missed their aims, and with 1,200 nodes both collapsed](../docs/performance.md#catching-up). On a quiet host `stale-storm.json` had a p99 of 711 ms with 400 nodes, and the rest were not run again.
+On real processes, 120 nodes in four stale sections had a p99 of 2.0 s in the first 10 s and 1.1 to 1.2 s afterwards, on a machine with three times more work than cores. At the full size, on a host that was short of CPU, [both workloads missed their aims, and with 1,200 nodes both collapsed](performance-at-626e01b6.md#catching-up). On a quiet host `stale-storm.json` had a p99 of 711 ms with 400 nodes, and the rest were not run again.
 
 A node takes no turn at renewing entries until it has run for one cycle of turns, which is about 12 minutes. Mail comes first after an outage. Without that rule these sections would also have caught up before the workload began, and the run would have shown nothing.
 

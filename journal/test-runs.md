@@ -176,7 +176,7 @@ These ran on the new message path, each alone on a virtual machine. [performance
 | `harsh-attack`, three times | 3fa6a5d, 8 | Two passed, and **one failed** | all 10,764 in each | 43.4, 39.5, 45.7 s |
 | `harsh-attack`, three times | 8588be5 and da64fee, 8 | One passed, and **two failed** with 44 and 100 late | all 10,764 in each | 39.3, 51.9, 62.1 s |
 | `harsh-attack`, twice | 26a0d9c, 8 | **Both failed**, with over 1,000 late | not all, in one | |
-| `stale-storm` | f6b602c, 32 on [a host that was short of CPU](../docs/performance.md#catching-up) | Passed its check, but **missed** its p99 of 1 s with 9.5 s | all 9,085 | 14.1 s |
+| `stale-storm` | f6b602c, 32 on [a host that was short of CPU](performance-at-626e01b6.md#catching-up) | Passed its check, but **missed** its p99 of 1 s with 9.5 s | all 9,085 | 14.1 s |
 | `stale-sections` | The same | Passed its check, but **missed** its p99 of 2.5 s at first with 20.5 s, and of 1 s after 30 s with up to 1.2 s | all 8,998 | 23.4 s |
 | `stale-storm`, with 1,200 nodes and 300 messages a second | The same | **Failed**: it collapsed, and was stopped unchecked | 4,207 of 26,065 | over 180 s |
 | `stale-sections`, as large, with half the sections stale | The same | **Failed** in the same way | 867 of 22,740 | over 100 s |
@@ -258,7 +258,7 @@ Each was run once, on a virtual machine of its own with 4 or 8 cores, with every
 - **A late renewal shortens the outage that heals by itself** (seed 5988 at c3d1e6c). A key that lives 120 s and is renewed at 30 s was still in use at 47 s, in a section with a hostile third. A partition of 73 s then hid its successors from the other section and the only anchor.
   It expired 0.4 s after the partition healed, when 6 of that section's 30 members had caught up. The rest could verify no receipts from next door, and nobody could vouch for the new key, so it takes an operator's checkpoint. Later builds draw another run from that seed, but the cause remains.
 - **A burst stalls the mail on full machines before it drains, and so does the catching up of sections that are all stale.** These are [CR1](bugs/CR1.md) and [CO4](bugs/CO4.md), and `make collapse` runs their workloads.
-- **P4 needs spare CPU.** Receipts come late when everyone catches up at once on too few cores. With 1,200 real nodes on 32 cores of a busy host, both stale workloads [collapsed](../docs/performance.md#catching-up), and their answers were not checked.
+- **P4 needs spare CPU.** Receipts come late when everyone catches up at once on too few cores. With 1,200 real nodes on 32 cores of a busy host, both stale workloads [collapsed](performance-at-626e01b6.md#catching-up), and their answers were not checked.
 - **No large network has run the new message path on real machines.** With the old one [50,000 nodes collapsed](scale-runs.md#how-50000-nodes-fell), and their mail could not be read back.
 - **A censoring leader and a merge under siege can together pass 30 s.** In one run a message waited 20 s for the leader, and then 7 s while its section had yielded. That seed no longer draws the same run, but the cause remains.
 - **A section that carries 2,000 messages a second stalled for 5 s at a handover**, before the throttle came to give certified mail back, and [some ways to lengthen the pause remain](junk.md#what-is-left).

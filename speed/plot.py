@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from figures.jsonl, which holds the main fields that measure.py printed."""
+"""Draws the plots of journal/performance-at-626e01b6.md from figures.jsonl, which measure.py printed."""
 import json
 import pathlib
 import statistics
@@ -36,7 +36,7 @@ def plot(name, title, rows, target=None):
     if target:
         parts.append(f'<path d="M{x(target)} 34V{height - 22}" stroke="#c33" stroke-dasharray="4 3"/>')
         parts.append(f'<text x="{x(target)}" y="{height - 8}" text-anchor="middle" fill="#c33">target {target:,.0f}</text>')
-    (HERE.parent / "docs" / f"performance-{name}.svg").write_text("\n".join([*parts, "</svg>\n"]))
+    (HERE.parent / "journal" / f"performance-{name}.svg").write_text("\n".join([*parts, "</svg>\n"]))
 
 
 STEADY = "steady duration_s=30 churn=[]"
