@@ -30,7 +30,7 @@ func rescues() []mutant {
 		simulated("TestAnchorsReturn/WhenAll"), "signature",
 	}, {
 		"rescue: a survey believes only former members", finding,
-		"!s.witnessed(now, key)", "true",
+		"!s.witnessed(now, step, key)", "true",
 		simulated("TestOperatorsFollowTheManual/OnlyOne/0_0_0_1"), "disputed",
 	}, {
 		"rescue: no section keeps a checkpoint for an anchor", "internal/protocol/trust/checkpoints.go",

@@ -23,7 +23,7 @@ func (a lyingAPIs) Survey(ctx context.Context, api string, q order.Question) (or
 	answer, err := a.apis.Survey(ctx, api, q)
 	if i := slices.IndexFunc(a.liars, func(n *Node) bool { return n.Contact.API == api }); i >= 0 && err == nil {
 		a.lie(q, &answer)
-		answer.Signature = a.w.Network.Sign(a.liars[i].secret, answer.Report.Digest(a.w.Network, q.Nonce))
+		answer.Signature = a.w.Network.Sign(a.liars[i].secret, answer.Digest(a.w.Network, q.Nonce))
 	}
 	return answer, err
 }

@@ -247,6 +247,51 @@ func TestAnchorsReturn(t *testing.T) {
 		o.demandAlarm()
 		o.cure(survey.Untrusted, 1, 0)
 	})
+	attempt(t, "AtNewAddresses", func(t *testing.T) {
+		o := newOperators(t, placements[1])
+		for _, anchor := range o.anchors[1:3] {
+			anchor.moveOn()
+			o.hours(0.5)
+		}
+		for _, hours := range []float64{0, 8} {
+			o.hours(hours)
+			for _, anchor := range o.anchors {
+				if taken, findings := o.survey(anchor); taken.Anchors() != len(o.anchors) || len(findings) > 0 {
+					t.Errorf("%v finds %d anchors and %d stopped sections", anchor, taken.Anchors(), len(findings))
+				}
+			}
+		}
+	})
+	// Every key has expired, so no neighbour can speak for the section.
+	for _, leavers := range []int{3, 5} {
+		for cause, dead := range map[survey.Cause]int{survey.Expired: 0, survey.NoQuorum: 3} {
+			attempt(t, fmt.Sprint("ToAStoppedNetwork/", leavers, "/", cause), func(t *testing.T) {
+				o := newOperators(t, placements[2])
+				fellows := o.ordinary("00")
+				away := o.PowerOff(o.anchors[:2]...)
+				o.JoinUnder(Prefix("00"))
+				o.JoinUnder(Prefix("00"))
+				for _, fellow := range fellows[:leavers] {
+					o.JoinUnder(Prefix("00"))
+					o.hours(1)
+					fellow.Leave()
+					o.hours(0.5)
+				}
+				o.exchange(Deadline)
+				o.Run(10 * time.Second) // so that every member has all the mail
+				crashAll(o.ordinary("00")[:dead])
+				off := o.PowerOff(slices.DeleteFunc(slices.Clone(o.nodes), func(n *Node) bool { return !n.Up() })...)
+				o.hours(8)
+				off.Heal()
+				away.Heal()
+				o.hours(1)
+				o.demandAlarm()
+				if o.cure(cause, 3, 0); o.seen[survey.Disputed] {
+					t.Error("an operator was told of a dispute")
+				}
+			})
+		}
+	}
 	for _, placement := range placements[1:3] {
 		for count := 1; count <= 4; count++ {
 			attempt(t, fmt.Sprint("AfterANight/", placement, "/", count), func(t *testing.T) {

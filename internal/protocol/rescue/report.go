@@ -12,7 +12,6 @@ import (
 // Survey answers an operator who looks for stopped sections.
 func (r *Rescue) Survey(id call.ID, q call.Survey) {
 	answer := order.Answer{Report: r.report()}
-	answer.Signature = r.env.Sign(answer.Report.Digest(r.env.Net, q.Nonce))
 	if q.Heads && r.atlas.Anchor() {
 		for _, head := range r.atlas.Heads(address.Prefix{}) {
 			answer.Heads = append(answer.Heads, head.Ref)
@@ -24,6 +23,7 @@ func (r *Rescue) Survey(id call.ID, q call.Survey) {
 	if q.Describe != nil {
 		answer.Description = r.describe(*q.Describe, q.Since)
 	}
+	answer.Signature = r.env.Sign(answer.Digest(r.env.Net, q.Nonce))
 	r.env.Reply(id, call.Surveyed{Answer: answer}, true)
 }
 

@@ -59,11 +59,6 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Link)
 }
 
-// Digest returns what the node signs.
-func (r *Report) Digest(n *chain.Network, nonce quorum.Hash) quorum.Hash {
-	return n.Digest("survey", &nonce, r)
-}
-
 // Description is what a node holds of one key. All of it can be checked against the key's ID.
 type Description struct {
 	Key    chain.Key
@@ -97,3 +92,13 @@ func (a *Answer) Code(c *wire.Coder) {
 	wire.List(c, &a.Live, MaxHeads)
 	wire.Optional(c, &a.Description)
 }
+
+// Digest returns what the node signs. It covers an anchor's heads, since any member may say where that anchor listens.
+func (a *Answer) Digest(n *chain.Network, nonce quorum.Hash) quorum.Hash {
+	return n.Digest("survey", &nonce, &a.Report, (*heads)(&a.Heads), (*heads)(&a.Live))
+}
+
+type heads []chain.Ref
+
+// Code implements the canonical encoding.
+func (h *heads) Code(c *wire.Coder) { wire.List(c, (*[]chain.Ref)(h), MaxHeads) }

@@ -127,16 +127,13 @@ type Delivery struct {
 // It then asks again which keys the anchors hold.
 func (s *Survey) Instruct(ctx context.Context, entries []order.Entry) error {
 	terms := s.net.Latest()
-	refusals := each(s.nodes, terms.Anchors, func(anchor chain.Anchor) error {
-		seat, api := terms.Signers().Seat(anchor.Signer), anchor.API
-		if anchor.Key == s.ownNode {
-			api = s.anchor
-		}
+	refusals := each(s.nodes, s.listed, func(anchor chain.Anchor) error {
+		seat := terms.Signers().Seat(anchor.Signer)
 		theirs := slices.DeleteFunc(slices.Clone(entries), func(entry order.Entry) bool {
 			signers := entry.Signed.Certificate.Signers
 			return !signers.Has(seat) && signers.Len() < terms.Threshold
 		})
-		if err := s.hand(ctx, api, theirs); anchor.Key == s.ownNode {
+		if err := s.hand(ctx, s.apiOf(anchor), theirs); anchor.Key == s.ownNode {
 			return err
 		}
 		return nil // Any other may be down.
@@ -157,7 +154,7 @@ func (s *Survey) hand(ctx context.Context, api string, entries []order.Entry) er
 // Deliver hands all entries to the anchors, and each entry to the members of its section.
 func (s *Survey) Deliver(ctx context.Context, entries []order.Entry) []Delivery {
 	anchors := []string{s.anchor}
-	for _, anchor := range s.net.Latest().Anchors {
+	for _, anchor := range s.listed {
 		anchors = append(anchors, anchor.API)
 	}
 	// Members show their entries to an anchor that misses them.

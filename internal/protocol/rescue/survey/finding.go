@@ -193,7 +193,7 @@ func (s *Survey) agreed(key *key) (next *chain.Statement) {
 // Unless all of them have, they must also be more than a hostile third. The same goes for a refounding of any key,
 // since retired anchors can certify one.
 //
-// Those members may have left, or have old disks. So they cast no doubt on the steps to a key that is witnessed.
+// Those members may have left, or have old disks. So they cast no doubt on a step that is witnessed.
 func (s *Survey) disputed(now time.Time, key *key, agreed *chain.Statement) bool {
 	steps := slices.Clip(key.steps)
 	if agreed != nil {
@@ -209,13 +209,14 @@ func (s *Survey) disputed(now time.Time, key *key, agreed *chain.Statement) bool
 		if len(s.keys.successors[step.Link.Parent]) > 1 {
 			return true
 		}
-		return doubts && forgeable && (step.Link.Parent == key.Ref.ID || !s.witnessed(now, key))
+		return doubts && forgeable && (step.Link.Parent == key.Ref.ID || !s.witnessed(now, step, key))
 	})
 }
 
-// witnessed reports whether a key is held live by anchors of which every checkpoint needs one, or has been accepted by
-// over a third of a neighbour to which live keys lead.
-func (s *Survey) witnessed(now time.Time, subject *key) bool {
+// witnessed reports whether a step to a key has been taken by anchors of which every checkpoint needs one, or the key
+// has been accepted by over a third of a neighbour to which live keys lead. Those anchors' keys may have expired since,
+// as a stopped section's do.
+func (s *Survey) witnessed(now time.Time, step chain.Step, subject *key) bool {
 	accepts := func(r *order.Report) bool { return slices.Contains(r.Neighbours, subject.Ref) }
 	vouches := func(neighbour *key) bool {
 		if !neighbour.Prefix.Neighbours(subject.Prefix) || !neighbour.Live(s.net, now) || s.behind(now, neighbour) {
@@ -223,7 +224,8 @@ func (s *Survey) witnessed(now time.Time, subject *key) bool {
 		}
 		return s.under(neighbour, accepts) >= neighbour.Roster.Witnesses()
 	}
-	return s.blocking(func(a *anchorView) bool { return a.live[subject.Ref] }) || slices.ContainsFunc(s.keys.all, vouches)
+	passed := func(a *anchorView) bool { return s.passed(a, step, subject.Prefix) }
+	return s.blocking(passed) || slices.ContainsFunc(s.keys.all, vouches)
 }
 
 // behind reports whether the way from the anchor's keys to a key has a link from one that has expired.

@@ -39,6 +39,7 @@ type Survey struct {
 	nonce  quorum.Hash
 
 	ownNode quorum.PublicKey // the trusted anchor's
+	listed  []chain.Anchor   // those of the network file, with the present APIs of any that have moved
 	anchors []*anchorView
 	keys    *keys
 	reports map[quorum.PublicKey]*order.Report
@@ -53,9 +54,23 @@ type claim struct {
 }
 
 // Take asks an anchor, and then every member that it can find. Each section leads it to its neighbours.
+//
+// It starts again if it meets an anchor that has moved. The anchors must be asked before the members, or a handover in
+// between would look like a key whose state no member holds.
 func Take(ctx context.Context, n *chain.Network, nodes Nodes, anchor string) (*Survey, error) {
+	s, err := take(ctx, n, nodes, anchor, n.Latest().Anchors)
+	if err != nil {
+		return nil, err
+	}
+	if located, moved := s.locateAnchors(); moved {
+		return take(ctx, n, nodes, anchor, located)
+	}
+	return s, nil
+}
+
+func take(ctx context.Context, n *chain.Network, nodes Nodes, anchor string, listed []chain.Anchor) (*Survey, error) {
 	s := &Survey{
-		net: n, nodes: nodes, anchor: anchor,
+		net: n, nodes: nodes, anchor: anchor, listed: listed,
 		reports: map[quorum.PublicKey]*order.Report{}, apis: map[quorum.PublicKey]string{},
 		asked: map[chain.Contact]bool{},
 	}
@@ -90,7 +105,7 @@ func Take(ctx context.Context, n *chain.Network, nodes Nodes, anchor string) (*S
 func (s *Survey) Answered() int { return len(s.reports) }
 
 func (s *Survey) signed(answer *order.Answer, node quorum.PublicKey) bool {
-	return answer.Report.Node == node && s.net.Signed(node, answer.Report.Digest(s.net, s.nonce), answer.Signature)
+	return answer.Report.Node == node && s.net.Signed(node, answer.Digest(s.net, s.nonce), answer.Signature)
 }
 
 // ask takes the reports of some members, and returns their claims to keys whose censuses are lacking.

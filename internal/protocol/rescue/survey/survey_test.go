@@ -52,7 +52,7 @@ func (w *network) Survey(_ context.Context, api string, q order.Question) (order
 		answer.Report.Key.ID[0]++
 	}
 	if !w.forged.Has(seat) {
-		answer.Signature = w.Network.Sign(w.Secret(answer.Report.Node), answer.Report.Digest(w.Network, q.Nonce))
+		answer.Signature = w.Network.Sign(w.Secret(answer.Report.Node), answer.Digest(w.Network, q.Nonce))
 	}
 	return answer, nil
 }
@@ -92,6 +92,30 @@ func TestASurveySaysWhyASectionHasStopped(t *testing.T) {
 		c.fault(w)
 		if got := w.find(t).Cause; got != c.want {
 			t.Errorf("%s: the cause is %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+// relay changes the answers that it passes on.
+type relay struct {
+	*network
+	change func(*order.Answer)
+}
+
+func (r relay) Survey(ctx context.Context, api string, q order.Question) (order.Answer, error) {
+	answer, err := r.network.Survey(ctx, api, q)
+	r.change(&answer)
+	return answer, err
+}
+
+func TestARelayCannotChangeAnAnchorsKeys(t *testing.T) {
+	for name, change := range map[string]func(*order.Answer){
+		"heads":      func(a *order.Answer) { a.Heads = append(a.Heads, a.Heads...) },
+		"live heads": func(a *order.Answer) { a.Live = a.Heads },
+	} {
+		w := newNetwork()
+		if _, err := survey.Take(t.Context(), w.Network, relay{w, change}, w.Census(w.key).Members[0].API); err == nil {
+			t.Errorf("the survey took %s that the anchor had not signed", name)
 		}
 	}
 }
