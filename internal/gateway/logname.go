@@ -119,7 +119,7 @@ func (g *Gateway) keepOwnLog(name logName) error {
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
 	config.Undated = true
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
-	writers := newLogWriters(&config, g.config.Client.Secret)
+	writers := newLogWriters(&config, &g.config.Client)
 	if err := writers[0].open(); err != nil {
 		return err
 	}

@@ -89,10 +89,17 @@ func (w *logWriter) post(ctx context.Context, payload []byte) (posting, error) {
 // logWriters are the log's own identity, the gateway's, and the spares, whose secrets follow from the log's.
 type logWriters [maxWriters]logWriter
 
-func newLogWriters(config *client.Config, owner *quorum.Secret) *logWriters {
-	writers, main := new(logWriters), [mainWriters]*quorum.Secret{config.Secret, owner}
+// newLogWriters takes the configurations of the log's client and of the gateway's.
+func newLogWriters(config, owner *client.Config) *logWriters {
+	spare := *config // A spare's address is in any section, so its client finds its own members.
+	spare.Beside, spare.Nodes, spare.Via, spare.Transport = nil, owner.Nodes, owner.Via, owner.Transport
+	spare.Keys, spare.Censuses, spare.Walk = owner.Keys, owner.Censuses, owner.Walk
+	writers, main := new(logWriters), [mainWriters]*quorum.Secret{config.Secret, owner.Secret}
 	for i := range writers {
 		writers[i].config = config
+		if i >= mainWriters {
+			writers[i].config = &spare
+		}
 		writers[i].secret = sync.OnceValue(func() *quorum.Secret {
 			if i < mainWriters {
 				return main[i]

@@ -14,12 +14,14 @@ Two more causes came out. After a restart no claim was granted without a new ter
 A claim that is in the log can now be granted by a reading alone. For that, a term's opening says how far its writer knew the last whole term, since an unfinished term may yet void whatever came later.
 Deleted claims no longer count, and a refused page that arrives late wakes the cleaning.
 
+At first a spare's client shared the gateway's knowledge of members. With several sections it asked the wrong one for ever, as an independent test showed. It now finds its own.
+
 | Tried before | |
 |---|---|
 | Leaving out the claims whose receipts are in the same write | It changed none of 28 trials. |
 | Opening no term in a full log while the claims take a third of it | It cured 2 of 31. |
 | Holding receipts back, or bounding the outstanding claims | The one keeps callers from their 200s. The other lets one full mailbox stop all other mail. Not built. |
 
-**Test.** `TestDeletionsFreeALogThatABacklogHasFilled` and `TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts`. The cramped histories of `TestCopiesAgreeOnOneMessageForEachKey` check that a reading grants nothing twice.
+**Test.** `TestDeletionsFreeALogThatABacklogHasFilled` and `TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts`. The cramped histories of `TestCopiesAgreeOnOneMessageForEachKey` check that a reading grants nothing twice. `TestOpenBugs/HG36` has four sections of real nodes.
 
-**Cost.** The key log has format 4. With n writers in use, a full log can take up to 1 + ln n times the mailbox's limit. A spare's identity may be in any section, and the log waits while that section is down.
+**Cost.** The key log has format 4. With n writers in use, a full log can take up to 1 + ln n times the mailbox's limit. A spare's identity may be in any section, and the log waits while that section is down. A spare starts from the anchors, as any new client does.

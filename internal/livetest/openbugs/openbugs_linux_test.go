@@ -80,6 +80,7 @@ var scripts = []script{
 	fixed("HG18"),
 	fixed("WA25"),
 	fixed("WA30"),
+	fixed("HG36"),
 	fixed("HG38"),
 	fixed("HG50"),
 	fixed("WA40"),

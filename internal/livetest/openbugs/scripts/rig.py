@@ -265,14 +265,14 @@ def drain(name: str, *flags: Arg) -> list[str]:
 
 
 class Gateway:
-    def __init__(self, name: str, *flags: Arg, routed: bool = False, **options: Any) -> None:
+    def __init__(self, name: str, *flags: Arg, routed: bool = False, probe: str = "/readyz", **options: Any) -> None:
         self.host = Host(routed)
         self.address = f"{self.host.ip}:7423"
         self.token = "t" * 32
         Path("token").write_text(self.token)
         args = ["--listen", self.address, "--token-file", "token", *flags]
         self.process = self.host.spawn(Path(f"{name}.log"), PROGRAM, "gateway", name, *args, **options)
-        assert until(120, lambda: self.request("GET", "/readyz") == 200), "the gateway is not ready"
+        assert until(120, lambda: self.request("GET", probe) == 200), "the gateway is not ready"
 
     def request(self, method: str, path: str, body: str = "", token: str = "", key: str = "") -> int:
         headers = {"Authorization": f"Bearer {token or self.token}"} | ({"Idempotency-Key": key} if key else {})
