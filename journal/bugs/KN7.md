@@ -14,9 +14,9 @@ State: open. Most of it is fixed, and [DK1](DK1.md) shows that the rest cannot b
 
 - Nothing shows a restore in a network of one section, or from snapshots under 30 s old. A drain can then end without mail that has a receipt. In a network of one section the key can also fork, which [heals](LO27.md) if a holder returns.
 - A lone founder that is restored, and that no call reaches, [serves alone](KN9.md).
-- If every member is restored, drains are complete before the mail is back. Mail that no source retains is lost.
+- If every member is restored, drains are complete before the mail is back. Mail that no source retains is lost, and [one large file stops the fetching](LO68.md).
 
 **Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer` and `TestAFounderThatIsRestoredAndCutOffServesNobody` are expected to fail.
 
-**Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts until its key expires, it needs a rescue. A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
+**Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts until its key expires, it needs a rescue, which [a prompt rescue of the neighbour may not prevent](HG72.md). A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
 Each message to another section is written once more at its source, which keeps up to a 128th of `disk` more. A member sends and stores 60 more bytes every ten seconds.

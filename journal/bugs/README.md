@@ -11,6 +11,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [LO68](LO68.md): If a section is restored whole, and one stream has over about 24 MiB to fetch again, that mail does not come back, nor does what comes behind it from other senders. All of it has receipts. (`TestOpenBugs/LO68`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [WA55](WA55.md): If a sender is restored, one later file of over 8 MB makes its pending letter end as "may have arrived". Nothing is lost or repeated. (`TestOpenBugs/WA55`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists eight smaller holes that other fixes left. (`TestOpenBugs/KN13`)
@@ -30,6 +31,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
+- [HG72](HG72.md): If most of a section restarts while no neighbour has a quorum, its key can expire before a neighbour's rescue takes effect, however soon that is ordered. It then needs a rescue too. `status` gives no warning, and nothing is lost. (`TestOpenBugs/HG72`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
@@ -65,6 +67,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Late mail
 
 - [HG57](HG57.md): If two sections have let each other's keys expire, their mail waits while the anchors and one of the two ways between them are down. (`TestOpenBugs/HG57`)
+- [HG73](HG73.md): While the leader of a recipient's section has a full disk, each part of a file can take about 3 s, though the other members have room. Nothing is lost. (`TestALeaderWhoseDiskIsFullSlowsNoFile`)
 - [RB9](RB9.md): If over half of a recipient's section loses mail while its outbox is in doubt, as after a long outage, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAnOutboxInDoubtPassesAGap`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)

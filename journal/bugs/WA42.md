@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** The question also asks whether the member holds each stream, and nothing is added for one that it does not. A member that merely lags then gives too low a count, which the agreement allows for. To flush first would not cover letters that were discarded while in hand.
 
-**Test.** `TestAForgottenStreamThatWasReadIsNotMissed` and `flush.test.ts`. The case on real processes passes.
+**Test.** `TestAForgottenStreamThatWasReadIsNotMissed`, `flush.test.ts` and `TestOpenBugs/WA42`.
 
 **Cost.** A byte for each stream, in a question and in its answers.

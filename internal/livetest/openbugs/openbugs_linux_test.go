@@ -39,6 +39,7 @@ func fixed(id string) script { return script{bugID: id} }
 // The slowest come first.
 var scripts = []script{
 	fixed("HO13"),
+	fixed("WA42"),
 	fixed("HG41"),
 	// These four run under load, and are named after the causes of a rescue.
 	fixed("Rescue_no_quorum"),
@@ -47,6 +48,8 @@ var scripts = []script{
 	fixed("Rescue_waiting"),
 	fixed("LO27"),
 	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
+	{bugID: "HG72", symptom: `the healthy section has expired`},
+	{bugID: "LO68", symptom: `of \d+ messages are back`},
 	fixed("WA46"),
 	fixed("LO41"),
 	fixed("DK1"),
