@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -41,6 +42,11 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if seed == 211 {
+				violation := sim.Random(seed, sim.Draw{Plain: true}).Violation
+				knownbug.Expect(t, "HG74", `^P4 .* sections 0/\S+ to 0`, knownbug.If(violation != nil, "%v", violation))
+				return
+			}
 			checkSeed(t, seed, sim.Draw{Plain: true})
 		})
 	}
