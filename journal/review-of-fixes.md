@@ -27,7 +27,9 @@ So were KN8, HG6, HG18, HG50, HG61, LO61 to LO65, and the fixes of what the last
 - In 1 of 4 runs of the case of [LO64](bugs/LO64.md), the mailbox did not list a returned holder's mail within 180 s.
 - A holder that returns stays evicted once the section has forgotten its stream (3 of 3 runs, no control).
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
-- A member from the lost branch of a fork rejoins about a minute before its mail is readable. With renewals every 20 s it stayed evicted in 3 of 12 runs.
+- A member from the lost branch of a fork rejoins about a minute before its mail is readable.
+- With 2,000 streams to a section that was down for 80 s, TypeScript reported only 236 of about 4,000 letters as accepted. That is one run, with no control.
+- The seeds 1 to 1,200 of `--plain` all passed at e900ac60. At 500e625f one failed ([HG74](bugs/HG74.md)).
 - With one old disk beside six empty ones, a stream was given up after a rescue if the lost key was learnt before they had copied. Only a draft of [KN7](bugs/KN7.md)'s fix showed that.
 - `network stamps` turns from 7 to 0 when an overlap ends with no log closed. By reading, `revise` takes a stale file and a negative overlap.
 - At 256 kbit/s TypeScript sent up to three times more slowly after 1d436b53. By reading, a salvage still has a fixed time for each page.
