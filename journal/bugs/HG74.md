@@ -10,4 +10,4 @@ State: open.
 
 **Fix.** None has been built. Taking the word of fewer neighbours would pass this seed. But those may be the ones that missed the later key, so a restore could fork again. What is left to try is a way to take back a seal that no decision can have followed.
 
-**Test.** `TestSeeds/211` is expected to fail. It has yet to be made a script, so a change of the protocol may draw another run.
+**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour` is expected to fail. It stands for seed 211 of `--plain`, which goes back into `TestSeeds` with the fix.

@@ -31,7 +31,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## A section stops, or refuses new mail
 
 - [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
-- [HG74](HG74.md): A section that loses power in the middle of a handover moves no mail, not even its own, until one of its neighbours has a quorum. (`TestSeeds/211`)
+- [HG74](HG74.md): A section that loses power in the middle of a handover moves no mail, not even its own, until one of its neighbours has a quorum. (`TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`)
 - [HG72](HG72.md): If most of a section restarts while no neighbour has a quorum, its key can expire before a neighbour's rescue takes effect, however soon that is ordered. It then needs a rescue too. `status` gives no warning, and nothing is lost. (`TestOpenBugs/HG72`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)

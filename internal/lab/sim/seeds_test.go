@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -13,7 +12,7 @@ import (
 // protocol's or the simulator's. A change to the protocol changes what a seed
 // does, so a bug that matters gets a script as well.
 var failed = []uint64{
-	7, 14, 23, 27, 29, 31, 65, 86, 94, 108, 120, 129, 134, 139, 152, 155, 169, 170, 178, 202, 203, 205, 211, 216, 227, 229, 235,
+	7, 14, 23, 27, 29, 31, 65, 86, 94, 108, 120, 129, 134, 139, 152, 155, 169, 170, 178, 202, 203, 205, 216, 227, 229, 235,
 	237, 238, 239, 256, 275, 292, 299, 306, 317, 325, 359, 370, 373, 380, 388, 398, 449, 453, 475, 484, 498, 608, 643, 683, 761, 809,
 	832, 889, 897, 927, 959, 986, 1008, 1086, 1135, 1159, 1171, 1280, 1468, 1473, 1558, 1601, 1649, 1742, 1780, 1797, 1811, 1813, 1817, 2084,
 	2295, 2297, 2374, 2420, 2427, 2435, 2441, 2524, 2538, 2552, 2577, 2681, 2824, 2854, 3154, 3455, 3668, 3871, 3915, 3984, 4066, 5035,
@@ -42,11 +41,6 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == 211 {
-				violation := sim.Random(seed, sim.Draw{Plain: true}).Violation
-				knownbug.Expect(t, "HG74", `^P4 .* sections 0/\S+ to 0`, knownbug.If(violation != nil, "%v", violation))
-				return
-			}
 			checkSeed(t, seed, sim.Draw{Plain: true})
 		})
 	}
