@@ -19,11 +19,13 @@ Those that were not built were weighed on paper.
 | Where do sources keep the bodies? | In a log by time, for two renewal intervals and a 128th of `disk` | To leave them in the outbox saves a write, but every handover, trim and repair would have to know of them. |
 | Who starts the return? | Each restored member asks one member of every other section | A source would have to ask again about every stream, which doubles the cost of those with one message. |
 
-A source signs again only for a stream's last 256 messages. So the asker gathers a stream's run, up to 16 MiB in all, and needs a certificate only for its end.
+A source signs again only for a stream's last 256 messages. So the asker reads the log latest first, gets a certificate for each stream's end, and knows the rest by its hashes.
+To keep uncertified mail on the disk would need a limit, which a longer file would pass. Certificates for earlier positions would need a quorum that still has each hash, and new members have none.
 
 ## What failed
 
 - **A member first asked its neighbours as soon as it started.** One old disk beside six empty ones then learnt of the lost key before the six had copied it, and a stream was given up after the rescue. It now asks only once it has copied enough.
+- **It first read the log oldest first,** into one buffer, which [one file could fill for good](bugs/LO68.md).
 - **It first waited for its keepers for one round.** If the neighbour returned later, a quorum could answer just before the keeper. The wait now runs from the first answer.
 - **A test of the call to a lone founder passed without any call.** Its network had a made-up history, so the node was no founder.
 

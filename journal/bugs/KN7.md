@@ -14,7 +14,7 @@ State: open. Most of it is fixed, and [DK1](DK1.md) shows that the rest cannot b
 
 - Nothing shows a restore in a network of one section, or from snapshots under 30 s old. A drain can then end without mail that has a receipt. In a network of one section the key can also fork, which [heals](LO27.md) if a holder returns.
 - A lone founder that is restored, and that no call reaches, [serves alone](KN9.md).
-- If every member is restored, drains are complete before the mail is back. Mail that no source retains is lost, and [one large file stops the fetching](LO68.md).
+- If every member is restored, drains are complete before the mail is back. Mail that no source retains is lost.
 
 **Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer` and `TestAFounderThatIsRestoredAndCutOffServesNobody` are expected to fail.
 

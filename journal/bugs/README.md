@@ -11,7 +11,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [LO68](LO68.md): If a section is restored whole, and one stream has over about 24 MiB to fetch again, that mail does not come back, nor does what comes behind it from other senders. All of it has receipts. (`TestOpenBugs/LO68`)
 - [LO27](LO27.md): After a fork, a member of the lost branch sometimes stays evicted, and mail that only it holds does not return. It has been seen only with renewals that are seconds apart. (`TestOpenBugs/LO27`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [WA55](WA55.md): If a sender is restored, one later file of over 8 MB makes its pending letter end as "may have arrived". Nothing is lost or repeated. (`TestOpenBugs/WA55`)

@@ -55,7 +55,7 @@ var scripts = []script{
 	rare("LO27", `Bob reads 1 of 2 messages`),
 	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
 	{bugID: "HG72", symptom: `the healthy section has expired`},
-	{bugID: "LO68", symptom: `of \d+ messages are back`},
+	fixed("LO68"),
 	fixed("WA46"),
 	fixed("LO41"),
 	fixed("DK1"),

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // The only holder of a letter is cut off, and all its fellows that could show the restore have been restored too.
@@ -139,6 +141,72 @@ func TestSourcesRefillASectionThatWasRestoredWhole(t *testing.T) {
 	}
 }
 
+// Each case has a long stream between two short ones, in one source's log.
+func TestALongStreamIsRefilledAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	const long = 1 // its nonce
+	without := func(page *peer.Retained, lacks func(number uint64) bool) {
+		page.Messages = slices.DeleteFunc(page.Messages, func(m mail.Message) bool {
+			return m.Stream.Nonce[0] == long && lacks(m.Number())
+		})
+	}
+	for name, c := range map[string]struct {
+		size int
+		lost bool
+		// arrives may change what a member of the source sends, so long after the restore.
+		arrives func(member int, after time.Duration, m peer.Message) bool
+	}{
+		"File": {size: 32 << 10},
+		"EveryLogHasAHole": {arrives: func(member int, _ time.Duration, m peer.Message) bool {
+			if page, ok := m.(*peer.Retained); ok {
+				without(page, func(number uint64) bool { return number == uint64(100*(member+1)) })
+			}
+			return true
+		}},
+		"NoLogHasItsStart": {lost: true, arrives: func(_ int, _ time.Duration, m peer.Message) bool {
+			if page, ok := m.(*peer.Retained); ok {
+				without(page, func(number uint64) bool { return number == 1 })
+			}
+			return true
+		}},
+		"NeverCertified": {lost: true, arrives: func(_ int, _ time.Duration, m peer.Message) bool {
+			again, ok := m.(*peer.Recertified)
+			return !ok || again.Attestation.Stream.Nonce[0] != long
+		}},
+		"CertifiedLate": {arrives: func(_ int, after time.Duration, m peer.Message) bool {
+			return !is[*peer.Recertified](m) || after > 6*time.Minute
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, want := newNetwork(t, 1), uint64(2)
+			before, file, behind := w.writer(0), w.writer(long), w.writer(2)
+			w.run(time.Minute)
+			last := w.restoreLast(func() {
+				w.must("a letter", w.try(before.write(1, 10)))
+				for range 64 {
+					w.must("some parts", w.try(file.write(16, max(c.size, 200))))
+					w.run(time.Second)
+				}
+				w.must("a letter", w.try(behind.write(1, 10)))
+			})
+			restored := w.now
+			w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+				return c.arrives == nil || c.arrives(slices.Index(w.nodes, from), w.now.Sub(restored), m)
+			}
+			w.run(10 * time.Minute)
+			if !c.lost {
+				want += file.at.Number
+			}
+			for _, n := range last {
+				if recorded := w.status(n).Counters.Recorded; recorded != want {
+					t.Errorf("%s has got %d messages back, and not %d", n.Endpoint, recorded, want)
+				}
+			}
+		})
+	}
+}
+
 func retainedBy(n *node) (size int) {
 	n.store.Scan(kv.Key(kv.Retained), kv.Beyond(kv.Key(kv.Retained)), func(_, value []byte) bool {
 		size += len(value)
@@ -161,7 +229,7 @@ func TestRetainedMailIsBoundedAndOnlyForItsSection(t *testing.T) {
 		t.Errorf("the source retains %d bytes", size)
 	}
 	given := func(asker, under *node) bool {
-		pages := only[*peer.Retained](w.tell(source, asker.Key, &peer.AskRetained{Key: w.status(under).Ref}))
+		pages := only[*peer.Retained](w.tell(source, asker.Key, &peer.AskRetained{Key: w.status(under).Ref, Before: 1 << 63}))
 		return len(pages) > 0 && len(pages[0].Messages) > 0
 	}
 	if !given(member, member) || given(other, member) || given(other, other) {

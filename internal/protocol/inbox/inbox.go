@@ -6,7 +6,7 @@
 //   - reclaim.go and disown.go ask a source about mail whose certificate has expired.
 //   - forgotten.go answers a source that has forgotten its receipts.
 //   - lost.go notices mail that the section itself has lost, and sequel.go records what lies behind that.
-//   - refill.go fetches such mail from its sources, after a restore.
+//   - refill.go fetches such mail from its sources, after a restore, and refill_runs.go records it.
 package inbox
 
 import (
@@ -45,7 +45,7 @@ func New(member *delivery.Member) *Inbox {
 		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
 		gaps: map[mail.Stream]*gap{}, extending: map[mail.Stream]func(){},
 	}
-	in.Refill = &Refill{Member: member, reclaim: in.reclaim}
+	in.Refill = &Refill{Member: member, runs: refillRuns{Member: member, reclaim: in.reclaim}}
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
 	return in
 }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,94 +10,95 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
-	"github.com/lanternet/lanternet/internal/protocol/round"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
-	// refillSources sections are asked at once, and each has refillStep to answer before the next gets its turn.
+	// refillSources sections are asked at once. Each has one page in memory at most.
 	refillSources = 16
-	refillStep    = 5 * time.Second
-	// refillBytes bounds the messages that wait for a certificate. A stream waits for refillWait after its last.
-	refillBytes = 16 << 20
-	refillWait  = 5 * time.Minute
+	// A member has refillStep for its first page. Questions are repeated as often.
+	refillStep = 5 * time.Second
+	// A source has refillWait for any further page or certificate.
+	refillWait = 4 * delivery.ReclaimFor
+	// maxUncertified streams may be left without a certificate before a pass is given up.
+	maxUncertified = 1024
 )
 
 // Refill fetches the mail that a restored section has lost from its sources, which retain it for a while.
 //
-// Each member that knows of the restore asks one member of every other section, so a few that lie or lack the mail lose
-// none. A message goes into its inbox only with a new certificate from its source.
+// Each member that knows of the restore reads the log of one member of every other section, latest first. That is a
+// pass. Logs have holes and members lie, so a pass that shows any lost mail is followed by another, at a member drawn
+// anew. A message goes on the disk only under a new certificate from its source.
 type Refill struct {
 	*delivery.Member
-	reclaim func(mail.Stream, mail.Position)
+	runs refillRuns
 
 	from    uint64 // the cursor from which mail may have been lost
 	until   time.Time
 	timer   env.Timer
-	queued  []*refillSource
-	asked   []*refillSource
-	waiting map[mail.Stream]*refillRun
-	order   []mail.Stream // of waiting
-	bytes   int           // in waiting
+	queued  []*refillSource // for their next page
+	asked   []*refillSource // for a page, or for its certificates
+	resting []*refillSource // between two passes
 }
 
-// refillSource is a section that has yet to give all its pages.
+// refillSource is a section, and the pass over one of its logs.
 type refillSource struct {
-	prefix address.Prefix
-	member chain.Contact
-	ask    peer.AskRetained
-	heard  bool // in this step
-}
+	prefix   address.Prefix
+	pause    time.Duration // before this pass
+	deadline time.Time     // of what it was asked for, or of its rest
 
-// refillRun is consecutive messages that follow an inbox's head.
-type refillRun struct {
-	messages []mail.Message
-	grown    time.Time
-}
-
-func (r *refillRun) end(n *chain.Network) mail.Position {
-	return r.messages[len(r.messages)-1].Position(n)
+	member      chain.Contact
+	ask         peer.AskRetained     // for the next page. Its Before is zero after the last
+	page        []mail.Message       // what is left of the latest, and awaits certificates
+	uncertified map[mail.Stream]bool // the streams that this pass leaves out
+	showedLoss  bool
 }
 
 // Start begins, once in a run, at a node whose disk has been restored to some time.
 func (f *Refill) Start(restoredTo time.Time) {
-	if f.waiting != nil {
+	if !f.until.IsZero() {
 		return
 	}
-	f.waiting, f.queued = map[mail.Stream]*refillRun{}, []*refillSource{{}}
+	f.queued = []*refillSource{{}}
 	f.from = stream.CursorAt(restoredTo.Add(-f.Env.Net.Params.Skew - time.Minute))
 	f.until = f.Env.Now.Add(f.RetainedFor())
 	f.step()
 }
 
-// step asks for the certificates that are lacking, and gives the places of silent sources to others.
+// step repeats what has had no answer, and acts on the deadlines.
 func (f *Refill) step() {
-	if f.Env.Now.After(f.until) || len(f.queued)+len(f.asked)+len(f.waiting) == 0 {
-		f.queued, f.asked, f.order = nil, nil, nil
-		clear(f.waiting)
+	if f.Env.Now.After(f.until) || len(f.queued)+len(f.asked)+len(f.resting)+len(f.runs.order) == 0 {
+		f.queued, f.asked, f.resting = nil, nil, nil
+		f.runs.dropAll()
 		return
 	}
 	f.Env.Set(&f.timer, refillStep, f.step)
 	if _, serving := f.Atlas.Serving(); !serving {
 		return
 	}
-	for _, name := range slices.Clone(f.order) {
-		if run := f.trim(name); run != nil {
-			f.reclaim(name, run.end(f.Env.Net))
+	f.runs.retry()
+	for _, s := range slices.Clone(f.asked) {
+		switch overdue := !f.Env.Now.Before(s.deadline); {
+		case len(s.page) > 0 && overdue:
+			f.leaveOut(s)
+		case len(s.page) > 0:
+			f.consume(s)
+		case overdue:
+			f.queued = append(f.queued, &refillSource{prefix: s.prefix, pause: s.pause})
+			f.vacate(s)
+		case s.member != (chain.Contact{}):
+			f.Env.Send(s.member, new(s.ask))
 		}
 	}
-	f.order = slices.DeleteFunc(f.order, func(name mail.Stream) bool { return f.waiting[name] == nil })
-	asked := f.asked
-	f.asked = nil
-	for _, s := range asked {
-		if s.heard {
-			s.heard, f.asked = false, append(f.asked, s)
-		} else {
-			f.queued = append(f.queued, &refillSource{prefix: s.prefix})
+	f.resting = slices.DeleteFunc(f.resting, func(s *refillSource) bool {
+		due := !f.Env.Now.Before(s.deadline)
+		if due {
+			f.queued = append(f.queued, s)
 		}
-	}
+		return due
+	})
 	f.askQueued()
 }
 
@@ -105,8 +107,11 @@ func (f *Refill) askQueued() {
 	for len(f.queued) > 0 && len(f.asked) < refillSources {
 		s := f.queued[0]
 		f.queued = f.queued[1:]
-		if !f.Atlas.Own().Prefix.Covers(s.prefix) && !f.halve(s) {
+		if s.member != (chain.Contact{}) {
 			f.asked = append(f.asked, s)
+			f.askPage(s, refillWait)
+		} else if !f.Atlas.Own().Prefix.Covers(s.prefix) && !f.halve(s) {
+			f.asked, s.deadline = append(f.asked, s), f.Env.Now.Add(refillStep)
 			f.Trust.Locate(s.prefix.First(), func() { f.located(s) })
 			f.located(s) // by an earlier listing, if there is one
 		}
@@ -122,99 +127,94 @@ func (f *Refill) halve(s *refillSource) bool {
 	return true
 }
 
+// located begins a pass.
 func (f *Refill) located(s *refillSource) {
 	if !slices.Contains(f.asked, s) || s.member != (chain.Contact{}) {
 		return
 	}
 	if split := f.halve(s); split {
-		f.finish(s)
+		f.vacate(s)
 		return
 	}
 	members, _ := f.Trust.Members(s.prefix.First())
 	if member, ok := f.Env.Pick(members); ok {
-		s.member = member
-		f.askPage(s, f.from)
+		s.member, s.uncertified = member, map[mail.Stream]bool{}
+		s.ask = peer.AskRetained{From: f.from, Before: math.MaxUint64}
+		f.askPage(s, refillStep)
 	}
 }
 
-func (f *Refill) askPage(s *refillSource, from uint64) {
-	s.ask, s.heard = peer.AskRetained{ID: f.Env.Rand.Uint64(), Key: f.Atlas.Own().Ref, From: from}, true
+func (f *Refill) askPage(s *refillSource, wait time.Duration) {
+	s.ask.ID, s.ask.Key, s.deadline = f.Env.Rand.Uint64(), f.Atlas.Own().Ref, f.Env.Now.Add(wait)
 	f.Env.Send(s.member, new(s.ask))
 }
 
-func (f *Refill) finish(s *refillSource) {
+// vacate gives a source's place to the next.
+func (f *Refill) vacate(s *refillSource) {
 	f.asked = slices.DeleteFunc(f.asked, func(other *refillSource) bool { return other == s })
 	f.askQueued()
 }
 
-// Page takes a source's answer. Without room it is dropped, and the source is asked again in its turn.
+// Page takes a source's answer, up to the size that an honest one has.
 func (f *Refill) Page(from quorum.PublicKey, m *peer.Retained) {
 	i := slices.IndexFunc(f.asked, func(s *refillSource) bool { return s.member.Key == from && s.ask.ID == m.ID })
-	if i < 0 || f.bytes >= refillBytes {
+	if i < 0 || len(f.asked[i].page) > 0 {
 		return
 	}
-	for i := range m.Messages {
-		f.add(&m.Messages[i])
+	s, size := f.asked[i], 0
+	s.ask.Before = m.Next
+	for _, message := range m.Messages {
+		// Another section's mail is left to that section, or a liar could keep its run waiting for a false end.
+		own := s.prefix.Contains(message.Stream.Owner(mail.Outbox)) && !s.uncertified[message.Stream]
+		if own && size < delivery.PieceBytes && f.runs.lacks(message.Stream, message.Number()) {
+			message.Payload = slices.Clone(message.Payload) // or it would pin its whole frame
+			s.page, size = append(s.page, message), size+stream.Size(&message)
+			s.showedLoss, f.Env.Cause.Useful = true, true
+		}
 	}
-	if s := f.asked[i]; m.Next > s.ask.From {
-		f.askPage(s, m.Next)
-	} else {
-		f.finish(s)
-	}
+	s.deadline = f.Env.Now.Add(refillWait)
+	f.consume(s)
 }
 
-// add keeps a message that its sender has signed, if it is the next that its inbox lacks.
-func (f *Refill) add(m *mail.Message) {
-	run, end := f.waiting[m.Stream], f.Ledger.Get(mail.Inbox, m.Stream).Head
-	if run != nil {
-		end = run.end(f.Env.Net)
-	}
-	if m.After != end || m.Stream.IsSequel() || !f.Atlas.Own().Prefix.Contains(m.Stream.Recipient) {
-		return
-	}
-	if _, err := f.Ledger.Signatures.Check(m); err != nil {
-		f.Env.Reject("retained mail", err)
-		return
-	}
-	if run == nil {
-		run = new(refillRun)
-		f.waiting[m.Stream], f.order = run, append(f.order, m.Stream)
-	}
-	m.Payload = slices.Clone(m.Payload) // or it would pin its whole frame
-	run.messages, run.grown = append(run.messages, *m), f.Env.Now
-	f.bytes += stream.Size(m)
-	f.Env.Cause.Useful = true
-}
-
-// trim drops the messages of a stream that its inbox has, or all if they have waited too long. It returns the rest.
-func (f *Refill) trim(name mail.Stream) *refillRun {
-	run, head := f.waiting[name], f.Ledger.Get(mail.Inbox, name).Head.Number
-	overdue := f.Env.Now.Sub(run.grown) > refillWait
-	f.bytes -= delivery.SizeOf(run.messages)
-	run.messages = slices.DeleteFunc(run.messages, func(m mail.Message) bool { return overdue || m.Number() <= head })
-	f.bytes += delivery.SizeOf(run.messages)
-	if len(run.messages) == 0 {
-		delete(f.waiting, name)
-		return nil
-	}
-	return run
-}
-
-// certified records the messages that a checked certificate covers, and gives them to the other members.
+// certified goes on with the page that awaits a checked certificate.
 func (f *Refill) certified(a *mail.Attestation) {
-	run, before := f.waiting[a.Stream], f.Ledger.Get(mail.Inbox, a.Stream).Head.Number
-	if run == nil || a.Position.Number <= before || f.Serves(a.Stream.Recipient) != nil {
+	if first := f.runs.certified(a); !first {
 		return
 	}
-	if f.Space.TurnsAway() || f.Book.Throttle.Imposed() {
-		return // the next step asks again
+	sender := a.Stream.Owner(mail.Outbox)
+	i := slices.IndexFunc(f.asked, func(s *refillSource) bool { return s.prefix.Contains(sender) && len(s.page) > 0 })
+	if i >= 0 {
+		f.asked[i].deadline = f.Env.Now.Add(refillWait)
+		f.consume(f.asked[i])
 	}
-	update := &stream.Update{Box: mail.Inbox, Stream: a.Stream, Messages: run.messages}
-	update.Attestation = a
-	if _, err := f.Ledger.Apply(update, a.Position); err == nil {
-		f.Rounds.Ask(&round.Request{
-			Box: mail.Inbox, Stream: a.Stream, After: before, Position: a.Position, Evidence: a,
-			Everyone: true, Takeover: true, Done: func(*mail.Attestation, error) {},
-		})
+}
+
+// consume passes on those messages of a page that need not wait.
+func (f *Refill) consume(s *refillSource) {
+	s.page = slices.DeleteFunc(s.page, func(m mail.Message) bool { return !f.runs.add(&m) })
+	if len(s.page) == 0 {
+		f.endPage(s)
 	}
+}
+
+// leaveOut goes on without the streams that have got no certificate, so that they hold up no other.
+func (f *Refill) leaveOut(s *refillSource) {
+	for i := range s.page {
+		s.uncertified[s.page[i].Stream] = true
+		f.runs.dropUncertified(s.page[i].Stream)
+	}
+	s.page = nil
+	f.endPage(s)
+}
+
+// endPage sends a source to the back of the queue, so that a log without end keeps no place.
+func (f *Refill) endPage(s *refillSource) {
+	switch {
+	case s.ask.Before > 0 && len(s.uncertified) < maxUncertified:
+		f.queued = append(f.queued, s)
+	case s.showedLoss:
+		pause := max(2*s.pause, refillStep)
+		f.resting = append(f.resting, &refillSource{prefix: s.prefix, pause: pause, deadline: f.Env.Now.Add(pause)})
+	}
+	f.vacate(s)
 }

@@ -10,9 +10,9 @@ import (
 // AskRetained asks a source's member for the mail that a restored section has given receipts for.
 // The asker must be a member of Key.
 type AskRetained struct {
-	ID   uint64
-	Key  chain.Ref
-	From uint64 // see stream.Retained
+	ID           uint64
+	Key          chain.Ref
+	From, Before uint64 // cursors of stream.Retained
 }
 
 // Code implements the canonical encoding.
@@ -20,13 +20,14 @@ func (m *AskRetained) Code(c *wire.Coder) {
 	c.Uint(&m.ID)
 	m.Key.Code(c)
 	c.Uint(&m.From)
+	c.Uint(&m.Before)
 }
 
-// Retained answers with a page of messages, oldest first.
+// Retained answers with a page of messages, latest first.
 type Retained struct {
 	ID       uint64
 	Messages []mail.Message
-	Next     uint64 // where the next page begins, or zero
+	Next     uint64 // the next page's Before, or zero
 }
 
 // Code implements the canonical encoding.

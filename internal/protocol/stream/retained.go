@@ -11,7 +11,7 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// pageReads is how many messages one Page looks at, so that a turn stays short.
+// pageReads is about how often one Page seeks in the store, so that a turn stays short.
 const pageReads = 4 * batch
 
 // Retained is the log of the messages that other sections have lately given receipts for. A section that has been
@@ -39,7 +39,7 @@ func CursorAt(at time.Time) uint64 { return uint64(max(at.UnixNano(), 0)) }
 
 func openRetained(store kv.Store) Retained {
 	r := Retained{store: store}
-	r.scan(0, func(key, value []byte) bool {
+	r.scan(func(key, value []byte) bool {
 		cursor, _ := parseRetained(key)
 		r.size, r.next = r.size+int64(len(key)+len(value)), cursor+1
 		return true
@@ -47,8 +47,8 @@ func openRetained(store kv.Store) Retained {
 	return r
 }
 
-func (r *Retained) scan(from uint64, visit func(key, value []byte) bool) {
-	r.store.Scan(retainedKey(max(from, r.first)), kv.Beyond(kv.Key(kv.Retained)), visit)
+func (r *Retained) scan(visit func(key, value []byte) bool) {
+	r.store.Scan(retainedKey(r.first), kv.Beyond(kv.Key(kv.Retained)), visit)
 }
 
 // Bound sets the time, the node's section and the log's size, and drops some of the messages that are past an age.
@@ -64,7 +64,7 @@ func (r *Retained) drop(before uint64) {
 		return
 	}
 	var old [][]byte
-	r.scan(0, func(key, value []byte) bool {
+	r.scan(func(key, value []byte) bool {
 		r.first, _ = parseRetained(key)
 		if r.size <= r.limit && r.first >= before {
 			return false
@@ -87,23 +87,39 @@ func (r *Retained) keep(m *mail.Message) {
 	r.drop(0)
 }
 
-// Page returns the messages for a section from a cursor on, until they pass a size. It also returns the cursor at which
-// to go on, or zero at the end.
-func (r *Retained) Page(section address.Prefix, from uint64, size int) (page []mail.Message, next uint64) {
-	reads := 0
-	r.scan(from, func(key, value []byte) bool {
-		cursor, recipient := parseRetained(key)
-		if size <= 0 || len(page) == MaxRun || reads == pageReads {
-			next = cursor
-			return false
+// Page returns the messages for a section that lie from one cursor up to before another, latest first, until they pass
+// a size. It also returns the cursor before which to go on, or zero at the end.
+func (r *Retained) Page(section address.Prefix, from, before uint64, size int) (page []mail.Message, next uint64) {
+	for reads := 0; reads < pageReads && size > 0 && len(page) < MaxRun; {
+		key, seeks := r.last(max(from, r.first), min(before, r.next))
+		if key == nil {
+			return page, 0
 		}
-		reads++
+		var recipient address.Address
+		before, recipient = parseRetained(key)
+		reads += seeks
 		if section.Contains(recipient) {
 			var m mail.Message
-			decode(bytes.Clone(value), &m)
+			kv.Load(r.store, key, &m)
 			page, size = append(page, m), size-Size(&m)
 		}
-		return true
-	})
-	return page, next
+	}
+	return page, before
+}
+
+// last returns the last key from one cursor up to before another, or nil. A store scans only forwards, so this is a
+// binary search. Most cursors are consecutive, and are found at the first seek.
+func (r *Retained) last(lo, hi uint64) (last []byte, seeks int) {
+	for probe := hi - 1; lo < hi; probe = lo + (hi-lo)/2 {
+		seeks++
+		r.store.Scan(retainedKey(probe), retainedKey(hi), func(key, _ []byte) bool {
+			cursor, _ := parseRetained(key)
+			last, lo = bytes.Clone(key), cursor+1
+			return false
+		})
+		if lo <= probe {
+			hi = probe
+		}
+	}
+	return last, seeks
 }

@@ -30,10 +30,11 @@ type Versions struct {
 	changed   map[Slot][]byte // since the last commit, each with its value in the tree, or nil to read that
 	litter    litter
 	retaining bool
+	filling   map[Slot]bool // the inboxes that have a Backfill
 }
 
 func (v *Versions) open(store kv.Store, es *entries, b *Bodies) {
-	*v = Versions{store: store, entries: es, bodies: b, changed: map[Slot][]byte{}}
+	*v = Versions{store: store, entries: es, bodies: b, changed: map[Slot][]byte{}, filling: map[Slot]bool{}}
 	v.nodes = merkle.NewCache(littering{store, &v.litter})
 	if !kv.Load(store, versionsKey, &v.lastCommit) {
 		v.commits = 1
@@ -208,7 +209,7 @@ func (v *Versions) sweep(keep []quorum.Hash, kept []byte) {
 	}
 	if kind == keptLoose {
 		if e, _ := v.entries.peek(slot); e == nil || !e.holdsNumber(at.Number) {
-			if named() {
+			if v.filling[slot] || named() {
 				return
 			}
 			if _, hash, _ := v.bodies.get(slot, at.Number); hash == at.Hash {
