@@ -32,3 +32,6 @@ To keep uncertified mail on the disk would need a limit, which a longer file wou
 ## What is left
 
 A member that restarts while it fetches mail does not go on, since its keepers have newer counters by then. Acknowledgements are not retained, so a reader with no state gets the returned mail again. The rest is in [KN7](bugs/KN7.md).
+
+Three tests had changed with this decision. That a section which restarts beside dead neighbours makes keys is checked again, as an expected failure of [HG74](bugs/HG74.md). Dead nodes no longer answer in the turmoil fuzzer and the tests of hearsay, whose members now get the order that their status asks for.
+`TestAFewMembersThatAllRestart…` has no neighbour, and lost no check: its network's first key had a new birth, so an ordinary renewal fell within the test.

@@ -9,7 +9,6 @@ Nine independent tests tried to break the fixes on real processes, and read each
 | e3f99774 | The stored receipt of aae01a19 | It is unstamped, and now verifies only after `stamp`: see [HO1](bugs/HO1.md). |
 | 0dd6a863 | `TestOperatorsFollowTheManual` | A waiting section may take five runs of `rescue`, and not four. |
 | 2d059a66 | `hg5.py` | It may stop filling once one disk is full, and not two. |
-| 5714dedf | `TestWholeRestart/DeadNeighbour`, the turmoil fuzzer and `TestAFewMembersThatAllRestart…` | That a section which restarts beside dead neighbours makes keys: see [HG72](bugs/HG72.md). |
 
 ## Failures without a known cause
 

@@ -96,6 +96,9 @@ func (a *app) statusCommand() *cobra.Command {
 				hint = "the handover needs the reports of those that it waits for, so bring them back; " +
 					"only if they are gone for good, restart the members with --without for each"
 			}
+			if status.Unconfirmed {
+				hint = "bring back a quorum of any neighbouring section, or ask the anchors' operators for `lanternet rescue`"
+			}
 			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "%s", hint)
 		},
 	}
@@ -217,7 +220,10 @@ func warnings(s *call.Status, now time.Time) []string {
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))
 	}
-	if left := s.Expiry.Sub(now); s.Stage.Ready() && left < s.Expiry.Sub(s.Key.Birth)/2 {
+	if s.Unconfirmed {
+		list = append(list, "most of the section has restarted, so it makes no new key until a quorum of a neighbouring "+
+			"section answers, or the anchors' operators run `lanternet rescue`")
+	} else if left := s.Expiry.Sub(now); s.Stage.Ready() && left < s.Expiry.Sub(s.Key.Birth)/2 {
 		list = append(list, fmt.Sprintf("the section has not renewed its key for %s; it may lack a quorum", span(now.Sub(s.Key.Birth))))
 	}
 	for _, fork := range s.Forks {

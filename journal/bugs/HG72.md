@@ -1,6 +1,6 @@
 # HG72. After a power cut, a healthy section can expire while its neighbour is being rescued
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of the fix of [KN7](KN7.md), on real processes, in 3 of 3 runs. That fix, 5714dedf, caused it: baa1d0bb passes.
 
@@ -10,8 +10,9 @@ Until then `status` and `rescue --dry-run` called it healthy. One warning in the
 **Cause.** A restarted section makes no key until a neighbour's quorum has answered. A neighbour that has lost its quorum is founded again only once its own key has expired by every clock.
 So the healthy key expires first, unless it is over ten minutes younger, however prompt the operators are. `KeyCheck.overruled` counts only an order for the node's own section.
 
-**Fix.** None has been tried. An order for the neighbour could end the check, or the survey could report the wait and the order cure it. 5714dedf stays, because without it a restored section forks its key.
+**Fix.** A member that has waited 10 s for a neighbour says so, in `status` and to a survey. If too few are left to make a key, `rescue` lists the section as `unconfirmed`, and the same order ends its wait.
+An order for the neighbour alone does not: its signers would not have been told of the risk to this section. That the wait needs an order at all is [HG74](HG74.md).
 
-**Meanwhile.** A second order revives the expired section. To restart each of its members beforehand, with `--without` naming itself, keeps it from expiring. Each worked in the one run that tried it, and [the manual](../../docs/operating.md#after-a-restart) has both.
+**Test.** `TestOneOrderAlsoSavesAWholeSectionThatHasRestartedBesideAStoppedOne`, `TestASealedMemberThatWaitsForANeighbourIsNotReady` and `TestOpenBugs/HG72`. That script now waits for the warning before it orders the rescue, as the manual has operators wait a minute.
 
-**Test.** `TestOpenBugs/HG72` is expected to fail. `make open-bugs ONLY=HG72` runs [its script](../../internal/livetest/openbugs/scripts/hg72.py).
+**Cost.** One more field in a status and in a survey's report.

@@ -1,13 +1,23 @@
-# HG74. A power cut in a handover stops a section for as long as no neighbour has a quorum
+# HG74. A section that restarts while no neighbour has a quorum can stop until one has, or until a rescue
 
 State: open.
 
-**Found by.** A seed of the simulator, which has failed since 5714dedf.
+**Found by.** Seeds 211 of `--plain` and 901019 of the simulator. The fix of [KN7](KN7.md), 5714dedf, caused it.
 
-**How it showed.** All ten members lost power for a quarter of a second, just after they had sealed their key. Three of the nine members of the only neighbour were paused. Accepted mail within the whole section had not arrived 30 s later.
+**How it showed.** In the first, all ten members lost power for a quarter of a second, just after they had sealed their key. Three of the nine members of the only neighbour were paused. Accepted mail within the section had not arrived 30 s later.
+In the second, a section was cut off from its neighbours and from one of its 30 members, and 24 restarted.
 
-**Cause.** A section that has restarted makes no key until a neighbour's quorum knows no later one ([KN7](KN7.md)), and a sealed key signs no mail. Before 5714dedf that wait ended after five minutes, at the risk of a fork.
+**Cause.** A section that has mostly restarted decides on no key, and needs every member, until a neighbour's quorum knows no later key. So it stops at once if its key is sealed or a member is away, and otherwise when its key expires.
 
-**Fix.** None has been built. Taking the word of fewer neighbours would pass this seed. But those may be the ones that missed the later key, so a restore could fork again. What is left to try is a way to take back a seal that no decision can have followed.
+**Fix.** In part. A handover that was decided before the restart now ends, since a decision has only one link. `status` and `rescue` report the other waits, and [an order ends them](HG72.md).
 
-**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour` is expected to fail. It stands for seed 211 of `--plain`, which goes back into `TestSeeds` with the fix.
+**Why the rest stays.** Take two runs. In one, all members lose power. In the other, from the same moment, they make a key that only some of the neighbour's members learn. Those fall silent, and the section is restored to that moment.
+Every node that answers has the same disk in both. So a section that makes a key in the first forks in the second. Nobody has yet tried to beat that argument.
+
+| Tried | Result |
+|---|---|
+| Take the word of a neighbour's majority | Built. The power cut passed, and `TestARestoredSectionTakesTheWordOfNoFewerThanANeighboursQuorum` forked its key. |
+| Take the anchors' word too, or pass if the outage was short | On paper. The second run can have the anchors cut off, and be as short. |
+| Take the seal back, and serve under the old key | On paper. It escapes the argument, but helps only if every member is there. A member cannot do it alone, since its disk may have forgotten a vote. All would have to commit to it in two phases, and each `Ready`, `Report` and ballot would need an epoch. Otherwise liars could close the key on the old reports, without the later mail. |
+
+**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, which replaces seed 211, and `TestASectionThatRestartsBesideDeadNeighboursMakesKeys` are expected to fail. `TestADecidedHandoverEndsWithoutANeighbour` is for the fix.

@@ -18,5 +18,5 @@ State: open. Most of it is fixed, and [DK1](DK1.md) shows that the rest cannot b
 
 **Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer` and `TestAFounderThatIsRestoredAndCutOffServesNobody` are expected to fail.
 
-**Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts until its key expires, it needs a rescue, which [a prompt rescue of the neighbour may not prevent](HG72.md). A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
+**Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts, [it needs a rescue](HG74.md). A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
 Each message to another section is written once more at its source, which keeps up to a 128th of `disk` more. A member sends and stores 60 more bytes every ten seconds.

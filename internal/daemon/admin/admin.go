@@ -71,6 +71,9 @@ func summary(s *call.Status) string {
 	if s.Stage.Ready() && s.Lacks != "" {
 		text += fmt.Sprintf("; still copies the section's %s", s.Lacks)
 	}
+	if s.Unconfirmed {
+		text += "; waits for a neighbour to confirm its key"
+	}
 	if s.Room.Refusal != "" {
 		text += "; " + s.Room.Refusal
 	}

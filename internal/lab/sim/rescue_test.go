@@ -177,3 +177,20 @@ func TestOneOrderRescuesEverySection(t *testing.T) {
 		s.finish()
 	})
 }
+
+// The neighbour is founded again only after its key has expired, and the whole section's key is no younger.
+func TestOneOrderAlsoSavesAWholeSectionThatHasRestartedBesideAStoppedOne(t *testing.T) {
+	t.Parallel()
+	s := newStricken(t, Small(), 7, "0", "1")
+	s.Run(10 * time.Second) // so that every member has all the mail
+	crashAll(s.lose(map[string]int{"0": 3}))
+	s.PowerOff(s.Nodes()...).For(time.Second)
+	s.Run(time.Minute)
+	s.order(map[survey.Cause]int{survey.NoQuorum: 1, survey.Unconfirmed: 1}).Deliver()
+	s.Run(time.Minute)
+	s.order(map[survey.Cause]int{survey.NoQuorum: 1})
+	s.Run(s.Network.Params.Lifetime)
+	s.exchange(3 * time.Minute)
+	s.order(map[survey.Cause]int{})
+	s.finish()
+}

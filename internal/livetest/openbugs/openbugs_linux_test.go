@@ -54,7 +54,7 @@ var scripts = []script{
 	fixed("Rescue_waiting"),
 	rare("LO27", `Bob reads 1 of 2 messages`),
 	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
-	{bugID: "HG72", symptom: `the healthy section has expired`},
+	fixed("HG72"),
 	fixed("LO68"),
 	fixed("WA46"),
 	fixed("LO41"),

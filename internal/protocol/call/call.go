@@ -328,6 +328,8 @@ type Status struct {
 	Down   int         // members of that key that do not answer the node
 	// Awaited are the members that the node has to hear from before it has caught up or, once evicted, has handed its mail back.
 	Awaited []quorum.PublicKey
+	// Unconfirmed says that most of the section has restarted, and that no neighbour has confirmed its key yet.
+	Unconfirmed bool
 	// Lacks is what a node that is listed has yet to copy from its section.
 	Lacks Lack
 	// AwaitedAnchors are those that an anchor has to hear from before it issues tickets.

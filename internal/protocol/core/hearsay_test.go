@@ -29,14 +29,15 @@ func (w *network) box(n *node, box mail.Box, s *writer) *stream.Entry {
 
 // outlive has some nodes renew their key just before the first key of another section expires, and runs them until it has.
 func (w *network) outlive(nodes []*node, other int) {
-	w.downConfirm = true
 	for _, left := range []time.Duration{90 * time.Minute, 2 * time.Minute} {
 		stop(w.nodes)
 		w.run(w.genesis.Sections[other].Key.Expiry(w.Network).Add(-left).Sub(w.now))
 		for _, n := range nodes {
 			w.start(n)
 		}
-		w.run(min(left+time.Minute, 10*time.Minute))
+		w.run(reportedWithin)
+		w.rescueUnconfirmed(nodes)
+		w.run(min(left+time.Minute, 10*time.Minute) - reportedWithin)
 	}
 }
 
@@ -181,7 +182,9 @@ func TestOldDisksLoseNoMailBehindAGapUnderALiveKey(t *testing.T) {
 	}
 	w.run(10 * time.Second)
 	w.turn(home[1], core.Leave{})
-	w.run(2 * time.Minute)
+	w.run(5 * time.Second)
+	w.rescueUnconfirmed(home)
+	w.run(115 * time.Second)
 	if e := w.box(home[0], mail.Outbox, &l.writer); w.status(home[0]).Ref == before.Ref || e.Certified != l.at {
 		t.Errorf("under key %v, a member holds the messages after %d up to %d", w.status(home[0]).Ref, e.Released.Number, e.Head.Number)
 	}

@@ -45,8 +45,6 @@ type network struct {
 	busy load.Utilization
 	// untold are the anchors that were founded stale. They stay so, since no announcement of a key reaches them.
 	untold []quorum.PublicKey
-	// downConfirm has nodes that are down confirm the key of a restarted neighbour, and say nothing else.
-	downConfirm bool
 }
 
 type delayedFrame struct {
@@ -162,9 +160,6 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 	}
 	for _, send := range effects.Sends {
 		data := send.Data
-		if w.downConfirm {
-			w.confirmKey(n, send.To.Key, data)
-		}
 		if w.pass != nil || slices.Contains(w.untold, send.To.Key) {
 			messages, err := peer.Decode(data)
 			if err != nil {
@@ -180,15 +175,6 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 		w.turn(n, core.Reached{Contact: contact})
 	}
 	return effects
-}
-
-func (w *network) confirmKey(asker *node, neighbour quorum.PublicKey, data []byte) {
-	messages, _ := peer.Decode(data)
-	for _, check := range only[*peer.CheckKey](messages) {
-		if w.node(neighbour).machine == nil {
-			w.send(neighbour, asker.Key, &peer.Tell{ID: check.ID})
-		}
-	}
 }
 
 func (w *network) loses(from *node, to quorum.PublicKey, m peer.Message) bool {

@@ -67,7 +67,6 @@ func newTurmoil(t *testing.T, seed uint64) *turmoil {
 	}
 	w.found(config)
 	stop(w.nodes[seats:])
-	w.downConfirm = true
 	u := &turmoil{network: w, random: rand.New(rand.NewPCG(seed, 1)), hostile: w.nodes[0], honest: w.nodes[1:seats]}
 	u.fetches, u.values, w.pass = map[uint64]*peer.Fetch{}, map[quorum.Hash][]byte{}, u.cheat
 	u.forkEvery = pick(u, []int{4, 12, math.MaxInt})
@@ -331,6 +330,7 @@ func (u *turmoil) succeed(second func()) {
 	}
 	for waiting, end := slices.Clone(u.honest), u.now.Add(2*time.Minute); len(waiting) > 0; {
 		second()
+		u.rescueUnconfirmed(u.honest)
 		waiting = slices.DeleteFunc(waiting, func(n *node) bool {
 			status := u.status(n)
 			done := status.Stage == call.Member && status.Ref.Generation > last

@@ -181,15 +181,19 @@ func (h *Handover) Copied() {
 // Flush carries out what the agreement wants done.
 func (h *Handover) Flush() {
 	t := h.term
-	if !h.sources.Recovery.KeyCheck.Passed() {
-		return
-	}
-	for t.Agreement != nil && t.Link == nil {
+	for t.Agreement != nil && t.Link == nil && h.mayDrive() {
 		if stirred := t.TakeStir(); !stirred && !t.Precopy.Due() {
 			return
 		}
 		h.drive()
 	}
+}
+
+// mayDrive reports whether the member may take part in the agreement. A restored section could decide on a second
+// successor, so that waits for the KeyCheck. A decision that has been made gives the same link after any restore.
+func (h *Handover) mayDrive() bool {
+	_, decided := h.term.Agreement.Decision()
+	return decided || h.sources.Recovery.KeyCheck.Passed()
 }
 
 // drive takes the pre-copy and the agreement one step on, and has the steps of the handover act on the result.

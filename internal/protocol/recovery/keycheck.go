@@ -16,7 +16,7 @@ import (
 // KeyCheck tells a power cut of most of a section from its restore. The members cannot, but their neighbours hold the
 // section's latest key, and the members' Deposits.
 //
-// A node that has restarted takes no part in a handover, and needs every member to catch up, until one of these holds:
+// A node that has restarted votes in no handover, and needs every member to catch up, until one of these holds:
 //
 //   - over a third of the members that it has copied had passed this check, or never needed it;
 //   - a quorum of one neighbour's members knows no later key for the section, or the section has no neighbour;
@@ -52,9 +52,12 @@ type question struct {
 	agreeing map[quorum.PublicKey]bool
 }
 
-// Passed reports whether the node may take part in a handover.
+// Passed reports whether the node may vote in a handover.
 // The successor of an expired key counts only by the anchors' operators' word, so it may be agreed on in any case.
 func (c *KeyCheck) Passed() bool { return c.passed || !c.Atlas.Live(c.Atlas.Own().Key) }
+
+// Unconfirmed reports whether the node has waited for a neighbour's quorum since StrandedAfter ago, or longer.
+func (c *KeyCheck) Unconfirmed() bool { return c.warned && !c.Passed() && !c.answered() }
 
 // clears reports whether a node may catch up without some members, if so many others have passed the check.
 func (c *KeyCheck) clears(unheard quorum.Seats, vouchers int) bool {

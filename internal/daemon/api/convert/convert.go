@@ -271,6 +271,7 @@ func EncodeStatus(s *call.Status) *pb.StatusResponse {
 		Node: wire.Encode(&s.Node), Key: wire.Encode(&s.Key), Ref: wire.Encode(&s.Ref), Census: wire.Encode(&s.Census),
 		Neighbours: EncodeAll(s.Neighbours), Renewal: EncodeOptional(s.Renewal), Leader: s.Leader[:], Awaited: EncodeAll(s.Awaited),
 		Lacks:          string(s.Lacks),
+		Unconfirmed:    s.Unconfirmed,
 		Room:           encodeRoom(&s.Room),
 		AwaitedAnchors: EncodeAll(s.AwaitedAnchors),
 		Revision:       wire.Encode(&s.Revision), RivalRevisions: EncodeAll(s.RivalRevisions), Wire: uint32(s.Wire), Moves: EncodeMoves(s.Moves),
@@ -302,6 +303,7 @@ func DecodeStatus(d *Decoder, response *pb.StatusResponse) call.Status {
 		Revision: Decode[chain.Terms](d, response.GetRevision()), RivalRevisions: DecodeAll[chain.Revision](d, response.GetRivalRevisions()),
 		Wire: int(response.GetWire()), Moves: DecodeOrZero[chain.Moves](d, response.GetMoves()), Awaited: DecodeAll[quorum.PublicKey](d, response.GetAwaited()),
 		Lacks:          call.Lack(response.GetLacks()),
+		Unconfirmed:    response.GetUnconfirmed(),
 		Room:           decodeRoom(response.GetRoom()),
 		AwaitedAnchors: DecodeAll[chain.Contact](d, response.GetAwaitedAnchors()),
 	}

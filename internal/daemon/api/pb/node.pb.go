@@ -2095,6 +2095,7 @@ type StatusResponse struct {
 	Moves          []byte                 `protobuf:"bytes,41,opt,name=moves,proto3" json:"moves,omitempty"`                                 // Moves of the census's members, and of the node itself; left out if there are none
 	StoredBoxes    uint64                 `protobuf:"varint,50,opt,name=stored_boxes,json=storedBoxes,proto3" json:"stored_boxes,omitempty"` // outboxes and inboxes
 	Lacks          string                 `protobuf:"bytes,51,opt,name=lacks,proto3" json:"lacks,omitempty"`                                 // what the node has yet to copy from its section: mail, history, or nothing
+	Unconfirmed    bool                   `protobuf:"varint,52,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                    // most of the section has restarted, and it makes no key until a neighbour answers
 	Room           *Room                  `protobuf:"bytes,70,opt,name=room,proto3" json:"room,omitempty"`
 	Possession     []byte                 `protobuf:"bytes,80,opt,name=possession,proto3" json:"possession,omitempty"` // Signature by which the node proves that it holds its key
 	unknownFields  protoimpl.UnknownFields
@@ -2318,6 +2319,13 @@ func (x *StatusResponse) GetLacks() string {
 		return x.Lacks
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *StatusResponse) GetRoom() *Room {
@@ -3402,7 +3410,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\x97\b\n" +
+	"\rStatusRequest\"\xb9\b\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -3434,7 +3442,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\tadmission\x18( \x01(\v2\x17.lanternet.v1.AdmissionR\tadmission\x12\x14\n" +
 	"\x05moves\x18) \x01(\fR\x05moves\x12!\n" +
 	"\fstored_boxes\x182 \x01(\x04R\vstoredBoxes\x12\x14\n" +
-	"\x05lacks\x183 \x01(\tR\x05lacks\x12&\n" +
+	"\x05lacks\x183 \x01(\tR\x05lacks\x12 \n" +
+	"\vunconfirmed\x184 \x01(\bR\vunconfirmed\x12&\n" +
 	"\x04room\x18F \x01(\v2\x12.lanternet.v1.RoomR\x04room\x12\x1e\n" +
 	"\n" +
 	"possession\x18P \x01(\fR\n" +

@@ -19,6 +19,7 @@ def show() -> str | None:
     each(lost if CONTROL else nodes, Node.kill)
     each([] if CONTROL else survivors + healthy, Node.start)
     assert all_ready(healthy, 30), "the healthy section does not serve"
+    assert until(60, lambda: all("no new key" in str(n.status()["warnings"]) for n in healthy)), "status is silent"
     assert until(60, lambda: "no-quorum" in nodes[0].rescue("--dry-run").stdout, 5), "no section is stopped"
     stopped_at = survivors[0].status()["generation"]
     assert any(anchor.rescue().returncode == 0 for anchor in nodes[:4]), "no order"

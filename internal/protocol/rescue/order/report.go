@@ -33,16 +33,17 @@ func (q *Question) Code(c *wire.Coder) {
 
 // Report is a node's word on how its section stands.
 type Report struct {
-	Node       quorum.PublicKey
-	Key        chain.Ref
-	Neighbours []chain.Ref
-	Serving    bool
-	Waiting    bool         // for some members, before it can go on
-	Forgot     bool         // it knows that its disk is an old or an empty one
-	Missing    quorum.Seats // it has not heard from these members
-	Root       quorum.Hash  // from which its state has grown
-	Decided    quorum.Hash  // the statement on which it has decided, if Key has expired
-	Link       *chain.Link  // with that statement, once a quorum has signed it
+	Node        quorum.PublicKey
+	Key         chain.Ref
+	Neighbours  []chain.Ref
+	Serving     bool
+	Waiting     bool         // for some members, before it can go on
+	Forgot      bool         // it knows that its disk is an old or an empty one
+	Unconfirmed bool         // it helps to make no key until a neighbour has confirmed this one
+	Missing     quorum.Seats // it has not heard from these members
+	Root        quorum.Hash  // from which its state has grown
+	Decided     quorum.Hash  // the statement on which it has decided, if Key has expired
+	Link        *chain.Link  // with that statement, once a quorum has signed it
 }
 
 // Code implements the canonical encoding.
@@ -53,6 +54,7 @@ func (r *Report) Code(c *wire.Coder) {
 	c.Bool(&r.Serving)
 	c.Bool(&r.Waiting)
 	c.Bool(&r.Forgot)
+	c.Bool(&r.Unconfirmed)
 	r.Missing.Code(c)
 	r.Root.Code(c)
 	r.Decided.Code(c)

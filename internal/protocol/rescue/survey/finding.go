@@ -17,14 +17,15 @@ type Cause string
 
 // The causes. An order mends all but the last three.
 const (
-	Waiting   Cause = "waiting"    // a quorum is up, but has restarted and waits for the absent, or for lost disks
-	Expired   Cause = "expired"    // a quorum is up, but the key has expired
-	Untrusted Cause = "untrusted"  // it serves, but some anchors hold only expired keys of it
-	NoQuorum  Cause = "no-quorum"  // over a third are absent
-	StateLost Cause = "state-lost" // no member holds the state with which the key began
-	Stalled   Cause = "stalled"    // under a quorum serve, for none of those causes
-	Disputed  Cause = "disputed"   // the members disagree on which key is theirs
-	Silent    Cause = "silent"     // no member answers
+	Waiting     Cause = "waiting"     // a quorum is up, but has restarted and waits for the absent, or for lost disks
+	Unconfirmed Cause = "unconfirmed" // it has restarted, and makes no key until a neighbour's quorum answers
+	Expired     Cause = "expired"     // a quorum is up, but the key has expired
+	Untrusted   Cause = "untrusted"   // it serves, but some anchors hold only expired keys of it
+	NoQuorum    Cause = "no-quorum"   // over a third are absent
+	StateLost   Cause = "state-lost"  // no member holds the state with which the key began
+	Stalled     Cause = "stalled"     // under a quorum serve, for none of those causes
+	Disputed    Cause = "disputed"    // the members disagree on which key is theirs
+	Silent      Cause = "silent"      // no member answers
 )
 
 // A section may be seen in the middle of a handover. So one that seems stalled is asked again, for so long.
@@ -106,11 +107,13 @@ func (s *Survey) cause(now time.Time, key *key, f *Finding) Cause {
 	serving := s.under(key, func(r *order.Report) bool { return r.Serving })
 	serves := key.Live(s.net, now) && serving > 0 && serving+f.Present()-len(s.reached(key.Roster)) >= key.Roster.Quorum()
 	waits := f.Absent != 0 && s.under(key, func(r *order.Report) bool { return r.Waiting }) > 0
+	unconfirmed := s.under(key, func(r *order.Report) bool { return r.Unconfirmed })
+	renews := unconfirmed == 0 || f.Present()-unconfirmed >= key.Roster.Quorum()
 	unaware, needed := s.Unaware(key.Ref)
 	switch {
 	case answered == 0:
 		return Silent
-	case s.disputed(now, key, f.agreed), !serves && s.outdated(key):
+	case s.disputed(now, key, f.agreed), (!serves || !renews) && s.outdated(key):
 		return Disputed
 	case serves && f.Behind, serves && needed > 0 && len(unaware) > 0:
 		return Untrusted
@@ -128,6 +131,8 @@ func (s *Survey) cause(now time.Time, key *key, f *Finding) Cause {
 		return Expired
 	case serving < key.Roster.Quorum() && waits, f.forgetful >= key.Roster.Quorum():
 		return Waiting
+	case !renews:
+		return Unconfirmed
 	case !serves:
 		return Stalled
 	}
@@ -313,6 +318,13 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 			return up + ", but too many have old or empty disks", "goes on with what the members hold", lostDisks
 		}
 		return up + ", but some have restarted and wait for the rest", "ends the wait for the absent", cutOff
+	case Unconfirmed:
+		risk = "if most of its disks were restored, the key may fork, and mail with receipts may be lost"
+		if f.Absent != 0 {
+			risk += "; " + cutOff
+		}
+		return up + ", but they have restarted, and no neighbour has confirmed their key, which expires at " + expiry,
+			"lets it make its next key", risk
 	case Expired:
 		if risk = cutOff; f.Absent == 0 {
 			risk = "none, unless a quorum of its members has turned hostile since"
