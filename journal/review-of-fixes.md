@@ -21,15 +21,21 @@ The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN
 So were KN8, HG6, HG18, HG50, HG61, LO61 to LO65, and the fixes of what the last four reviews found. The fixes in readers met only a general load.
 `tools/audit`, `tools/outsider`, the lab's checker and the vectors do not know the forms that streams and receipts take [after a gap](gaps.md).
 
+## Leads about holders that return
+
+| Lead | Outcome |
+|---|---|
+| A holder stays evicted once the section has forgotten its stream. One from a lost branch rejoins a minute before its mail is readable. | Both were [LO27](bugs/LO27.md), and have tests. |
+| In the case of [LO64](bugs/LO64.md), a returned holder's mail was not listed within 180 s. | It spreads by anti-entropy, in which a member asks one fellow a minute. Eight runs on a fake clock took 2 to 182 s to reach a quorum of five, and eight took 10 to 310 s with 25. None lost mail. Nothing was changed. |
+| With one old disk beside six empty ones, a stream is given up after a rescue. | That repeats in the simulator, if the old disk is out of reach for the first 40 s. The sender meets the gap before the holder has handed its mail back, and is told, truly, that a quorum has lost the stream. If the sender waits five minutes, the stream goes on and every check passes (5 of 5 runs). Nothing was changed. |
+
+By reading, an offer of over 4,096 streams that their sources have all forgotten never ends, since a member keeps no more answers than that.
+
 ## Leads
 
-- In 1 of 4 runs of the case of [LO64](bugs/LO64.md), the mailbox did not list a returned holder's mail within 180 s.
-- A holder that returns stays evicted once the section has forgotten its stream (3 of 3 runs, no control).
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
-- A member from the lost branch of a fork rejoins about a minute before its mail is readable.
 - With 2,000 streams to a section that was down for 80 s, TypeScript reported only 236 of about 4,000 letters as accepted. That is one run, with no control.
 - The seeds 1 to 1,200 of `--plain` all passed at e900ac60. At 500e625f one failed ([HG74](bugs/HG74.md)).
-- With one old disk beside six empty ones, a stream was given up after a rescue if the lost key was learnt before they had copied. Only a draft of [KN7](bugs/KN7.md)'s fix showed that.
 - `network stamps` turns from 7 to 0 when an overlap ends with no log closed. By reading, `revise` takes a stale file and a negative overlap.
 - At 256 kbit/s TypeScript sent up to three times more slowly after 1d436b53. By reading, a salvage still has a fixed time for each page.
 - Two of 16,059 letters from six clients of one identity were falsely marked as late, before [WA57](bugs/WA57.md) was fixed. That run was not repeated.

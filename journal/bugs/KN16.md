@@ -1,4 +1,4 @@
-# KN16. Nine open bugs have no expected failure that CI runs
+# KN16. Eight open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -20,6 +20,5 @@ State: open.
 | [SD2](SD2.md) | No seed is known to fail today, and an earlier script did not show it. |
 | [SD3](SD3.md) | No seed is known to fail today. |
 | [SD4](SD4.md) | Not tried. Its seeds draw other runs after each change, and have not been made scripts. |
-| [LO27](LO27.md) | Its script runs, but shows it in only about one run of ten. |
 
 **Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.

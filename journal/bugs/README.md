@@ -11,7 +11,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [LO27](LO27.md): After a fork, a member of the lost branch sometimes stays evicted, and mail that only it holds does not return. It has been seen only with renewals that are seconds apart. (`TestOpenBugs/LO27`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [WA55](WA55.md): If a sender is restored, one later file of over 8 MB makes its pending letter end as "may have arrived". Nothing is lost or repeated. (`TestOpenBugs/WA55`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists eight smaller holes that other fixes left. (`TestOpenBugs/KN13`)
@@ -100,4 +99,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## In the tests
 
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Nine open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Eight open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

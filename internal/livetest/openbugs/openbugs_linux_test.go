@@ -34,11 +34,7 @@ const (
 // A script is named after its bug. Its verdict must match the symptom. Without a symptom, the bug is fixed.
 type script struct {
 	bugID, symptom string
-	mayPass        bool
 }
-
-// rare is for an open bug that shows too seldom to be waited for. Its script runs once, and may fail in no other way.
-func rare(id, symptom string) script { return script{bugID: id, symptom: symptom, mayPass: true} }
 
 func fixed(id string) script { return script{bugID: id} }
 
@@ -52,7 +48,7 @@ var scripts = []script{
 	fixed("Rescue_expired"),
 	fixed("Rescue_untrusted"),
 	fixed("Rescue_waiting"),
-	rare("LO27", `Bob reads 1 of 2 messages`),
+	fixed("LO27"),
 	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
 	fixed("HG72"),
 	fixed("LO68"),
@@ -144,10 +140,7 @@ func (s script) check(t *testing.T, program string) {
 	var failure error
 	for attempt := 1; attempt <= attempts && time.Since(began) < patience; attempt++ {
 		failure = s.run(t, program)
-		if s.mayPass && failure == nil {
-			return
-		}
-		if s.mayPass || failure != nil && symptom.MatchString(failure.Error()) {
+		if failure != nil && symptom.MatchString(failure.Error()) {
 			break
 		}
 		t.Logf("attempt %d has not shown %s: %v", attempt, s.bugID, failure)

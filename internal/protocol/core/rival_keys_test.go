@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -91,6 +92,49 @@ func TestAMemberOnTheLostBranchComesOverWithItsMail(t *testing.T) {
 			}
 			w.mustProveFromTheFirstKey(holder, chosen)
 		})
+	}
+}
+
+// The members need some 20 s to hear from the source about each few streams, and their keys last less.
+func TestAHandoffOutlastsTheKeysOfItsSection(t *testing.T) {
+	t.Parallel()
+	for _, renewal := range []time.Duration{8 * time.Second, 20 * time.Second} {
+		for _, streams := range []int{1, 30} {
+			t.Run(fmt.Sprint(renewal, "/", streams), func(t *testing.T) {
+				t.Parallel()
+				p := chain.DefaultParams()
+				p.Renewal, p.Lifetime, p.Grace, p.Skew = renewal, 6*renewal, 4*time.Second, time.Second
+				w, backups := restoringNetworkWith(t, 0, 5, p), map[*node]*kv.Memory{}
+				most, holder, lost := w.nodes[:4], w.nodes[4], make([]writer, streams)
+				for _, n := range most {
+					backups[n] = n.store.Clone()
+				}
+				w.untilNewKey()
+				for i := range lost {
+					lost[i] = w.writer(byte(i))
+					w.must("a letter", w.try(lost[i].write(1, 1)))
+				}
+				stop(w.nodes)
+				for _, n := range most {
+					n.store = backups[n]
+				}
+				w.startAll(most)
+				w.run(p.Lifetime + time.Minute)
+
+				w.start(holder)
+				for end := w.now.Add(5 * time.Minute); !w.status(most[0]).Key.Roster.Has(holder.Key); w.run(time.Second) {
+					if w.now.After(end) {
+						t.Fatal("the holder stays evicted")
+					}
+				}
+				w.run(10 * time.Second)
+				for i := range lost {
+					if w.recordedAt(most, &lost[i]) < len(most) {
+						t.Fatalf("the holder has its seat again, and letter %d is not back", i)
+					}
+				}
+			})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -45,10 +46,17 @@ type Orphans struct {
 	// abandoned has the heads of offered inboxes that their sources cannot certify again, with the number up to which
 	// they can.
 	abandoned map[offer]uint64
+	sought    time.Time // when an offer last had to wait for a source
 }
 
-// reset forgets what the sources have said under an earlier root.
-func (o *Orphans) reset() { o.abandoned = nil }
+// reset forgets what the sources have said under an earlier root, since they may have taken the mail back.
+// It spares an offer that is under way, which may need longer than a key lasts. Its giver repeats that several times in
+// each silence.
+func (o *Orphans) reset() {
+	if o.env.Now.Sub(o.sought) > 2*o.env.Net.Params.Silence {
+		o.abandoned = nil
+	}
+}
 
 // offer is the head of an inbox that a former member has brought back.
 type offer struct {
@@ -115,6 +123,9 @@ func (o *Orphans) HandedOff(scope address.Prefix, left []stream.Slot) {
 	rest, err := o.trees.Graft(o.root(), quorum.Hash{}, stream.Range(scope))
 	if err == nil {
 		o.setRoot(o.trees.Update(rest, kept))
+	}
+	if len(kept) > 0 {
+		o.reclaim() // which hands that mail back, though the node may be long without a seat
 	}
 }
 
@@ -209,7 +220,8 @@ func (o *Orphans) seek(c *Copy, w *want) (part mail.Position, asked bool) {
 		c.left = append(c.left, w.slot)
 		return part, false
 	}
-	if c.skippedMail, c.sought = true, c.sought+1; c.sought <= offerQuestions {
+	c.skippedMail, c.sought, o.sought = true, c.sought+1, o.env.Now
+	if c.sought <= offerQuestions {
 		o.hooks.Question(w.to.Stream, w.to.Head)
 	} else {
 		o.hooks.Reclaim(w.to.Stream, w.to.Head)
