@@ -70,7 +70,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [RB9](RB9.md): If over half of a recipient's section loses mail while its outbox is in doubt, as after a long outage, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAnOutboxInDoubtPassesAGap`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
-- [AC1](AC1.md): While a section is loaded, and for some 20 s afterwards, mail for a section that is down waits up to a minute to be accepted. A sender that has no state and leaves sooner has no promise for it. No accepted mail is lost. (`TestALoadedSectionAcceptsMailForASectionThatIsDown`)
 - [SD3](SD3.md): In rare simulated runs a section stays sealed for over 30 s after an outage. No mail was seen to be lost. (`make campaign`, rarely)
 - [SD4](SD4.md): If most of a section restarts and a third of its members are hostile, the first message of a new stream can take over 30 s. So can mail that waits for a merge, if several hostile members lead in a row; three such leaders also cost a newcomer ten minutes. No mail was seen to be lost. (`make campaign`, rarely)
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail`)

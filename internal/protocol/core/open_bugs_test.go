@@ -47,23 +47,6 @@ func TestAFounderThatIsRestoredAndCutOffServesNobody(t *testing.T) {
 	knownbug.Expect(t, "KN7", "a network of its own", l.servesAlone())
 }
 
-func TestALoadedSectionAcceptsMailForASectionThatIsDown(t *testing.T) {
-	t.Parallel()
-	accepts := func(lag time.Duration) bool {
-		w := newNetwork(t, 2).warm()
-		source, s := w.nodes[:seats], w.writer(0)
-		w.down(3)
-		w.runStrained(lag, 5*time.Second, source...)
-		id := w.call(source[0], call.Send{Messages: s.write(1, 1)})
-		w.runStrained(lag, 15*time.Second, source...)
-		return w.promised(id)
-	}
-	if !accepts(0) {
-		t.Fatal("a calm section does not accept it either")
-	}
-	knownbug.Expect(t, "AC1", "not accepted", knownbug.If(!accepts(justLoaded), "it is not accepted within 15 s"))
-}
-
 func TestALeaderWhoseDiskIsFullSlowsNoFile(t *testing.T) {
 	t.Parallel()
 	const parts, limit = 20, 15 * time.Second

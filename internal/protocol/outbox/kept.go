@@ -40,18 +40,22 @@ func (c *coordinator) keepCertificate(d *pendingDelivery) {
 	})
 }
 
+// longestSilence is how long a destination may give no receipt at all before load no longer explains that.
+const longestSilence = leaderTimeout / 2
+
 // putsOffKeeping reports whether a receipt is more likely slow than lost, or the leader is about to run the second
-// round itself. A round for every late message would add to the load.
+// round itself. A round for every late message would add to the load. The circuit breaker bounds the mail that is
+// accepted for a silent destination.
 func (c *coordinator) putsOffKeeping(d *pendingDelivery) bool {
 	waited, timeout := c.Env.Now.Sub(d.since), c.Env.Timeout()
-	if c.onlyLate(d) {
+	if d.state == standby && c.Leaders.AtWorkSince(d.since.Add(timeout)) {
+		return c.onlyLate(d) || waited < c.Deferring(leaderTimeout*3/4)
+	}
+	silence := c.Env.Now.Sub(c.limits.breaker.answered[c.destination(d)])
+	if c.onlyLate(d) && min(waited, silence) < longestSilence {
 		return true
 	}
-	if d.state == standby && c.Leaders.AtWorkSince(d.since.Add(timeout)) {
-		return waited < c.Deferring(leaderTimeout*3/4)
-	}
-	answers := c.Env.Now.Sub(c.limits.breaker.answered[c.destination(d)]) < c.Deferring(timeout)
-	return answers && waited < c.Deferring(leaderTimeout/2)
+	return silence < c.Deferring(timeout) && waited < c.Deferring(leaderTimeout/2)
 }
 
 // renew stores a certificate under the present key in place of one from before a handover, which soon stops counting.
