@@ -80,7 +80,7 @@ export class Courier<T> {
       // A stream that is owed a receipt needs no place, since asking for that adds no mail.
       if (!this.accepted) {
         if (this.objectors.size >= witnesses(this.section.verifier.home.roster)) await this.window.retry(this.stream);
-        else await this.window.enter(this.stream, isOwnRefusal(error) ? performance.now() : since);
+        else await this.window.enter(this.stream, this.destination(), isOwnRefusal(error) ? performance.now() : since);
         if (this.accepted) count = 0; // an earlier call has done it meanwhile
       }
       error = await this.callNext(count, upload, hand).catch((error) => error);
@@ -155,6 +155,7 @@ export class Courier<T> {
     !this.accepted && !!this.latest && this.section.restraint.unheard(this.latest.member);
   /** Whether further calls would only add to the load. */
   private restrained = (): boolean => this.busy() || this.unheard() || this.missing() <= 0;
+  private destination = (): string => this.section.verifier.head(this.stream.recipient).prefix;
   private callAt = ({ key }: Member): Call | undefined => this.calls.filter(({ member }) => member.key === key).at(-1);
 
   /** Hangs up on all members, to make room for another stream. */
@@ -227,10 +228,13 @@ export class Courier<T> {
   /** Returns what ends a call, and the wait for its slot. Its turns grow, in case the section is only slow. */
   private takeSlot({ api }: Member, upload: number): { call: Deadline; taken: Promise<void> } {
     const call = new Deadline(Infinity, this.over.signal);
-    const destination = this.section.verifier.head(this.stream.recipient).prefix;
+    const destination = this.destination();
     const fresh = this.evictions === 0 && !this.accepted && !this.told() && this.objectors.size === 0;
     const turn = Math.min(leastTurn * (1 + this.evictions), longestWait);
-    return { call, taken: this.window.slots.take({ call, destination, fresh, upload, turn }, callLimit(api)) };
+    const taken = this.window.slots.take({ call, destination, fresh, upload, turn }, callLimit(api));
+    // A stream that waits behind all others for its next turn must not keep its place in the window meanwhile.
+    if (!fresh && this.window.slots.contended) this.window.setAside(this.stream, this.evict);
+    return { call, taken };
   }
 
   /** Ends a call that no longer counts, or else the oldest. */

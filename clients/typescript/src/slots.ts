@@ -39,6 +39,11 @@ export class Slots {
   private readonly waiting = new Map<Claim, () => void>();
   private timer?: ReturnType<typeof setTimeout>;
 
+  /** Whether some call waits for a slot. */
+  get contended(): boolean {
+    return this.waiting.size > 0;
+  }
+
   /** Resolves once the call has a slot, or has ended. */
   take(claim: Claim, limit: number): Promise<void> {
     this.limit = limit;

@@ -1,5 +1,6 @@
 // Flow control: docs/api.md, section 4.
 
+import { Backlog } from "./backlog.js";
 import { Uplink } from "./line.js";
 import { ago, longestWait } from "./restraint.js";
 import { Slots } from "./slots.js";
@@ -13,15 +14,9 @@ const leastAside = 1_000;
 /** Bounds the refused streams that are offered again at once. */
 const maxRetrying = 32;
 
-interface Waiter {
-  stream: object;
-  since: number;
-  go: () => void;
-}
-
 /**
  * Keeps a client's calls from multiplying with its backlog. Once it is told that the section is full,
- * it lets one stream go at a time, oldest first, and one more for each acceptance. Silence halves it.
+ * it lets one stream go at a time, and one more for each acceptance. Silence halves it.
  *
  * No number of streams that are stuck for reasons of their own holds up the others. Refused ones take turns outside
  * the window. Those that are aside keep their calls open until there are too many, and then take turns too.
@@ -39,17 +34,14 @@ export class Window {
   /** The streams that have been aside, and what lets each go on once it waits for another turn. */
   private readonly evicted = new Map<object, (() => void) | undefined>();
   private timer?: ReturnType<typeof setTimeout>;
-  /** Oldest first. */
-  private readonly queue: Waiter[] = [];
+  private readonly backlog = new Backlog();
 
   /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
-  async enter(stream: object, since: number): Promise<void> {
+  async enter(stream: object, destination: string, since: number): Promise<void> {
     if (this.aside.has(stream) || (this.open.has(stream) && this.open.size <= this.size)) return;
     if (this.evicted.has(stream)) return this.waitIn(this.evicted, stream);
-    let at = this.queue.length;
-    while (at > 0 && this.queue[at - 1]!.since > since) at--;
     await new Promise<void>((go) => {
-      this.queue.splice(at, 0, { stream, since, go });
+      this.backlog.add({ stream, destination, since, go });
       this.leave(stream);
     });
   }
@@ -83,8 +75,7 @@ export class Window {
 
   /** The section has dealt with a stream. That frees its place and adds one, or ends its wait for a place. */
   answered(stream: object): void {
-    const at = this.open.has(stream) ? -1 : this.queue.findIndex((waiter) => waiter.stream === stream);
-    if (at >= 0) this.queue.splice(at, 1)[0]!.go();
+    this.backlog.remove(stream)?.go();
     if (this.vacate(stream)) this.resize(this.size + 1);
   }
 
@@ -106,8 +97,8 @@ export class Window {
   private resize(size: number): void {
     this.size = Math.min(Math.max(size, 1), maxOpen);
     clearTimeout(this.timer);
-    while (this.queue.length > 0 && this.makeRoom(Math.max(maxOpen - this.open.size, asideKept), leastAside)) {
-      const { stream, go } = this.queue.shift()!;
+    while (this.backlog.size > 0 && this.makeRoom(Math.max(maxOpen - this.open.size, asideKept), leastAside)) {
+      const { stream, go } = this.backlog.next();
       this.open.add(stream);
       go();
     }

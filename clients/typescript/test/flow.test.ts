@@ -79,7 +79,7 @@ function rig(t: TestContext) {
   t.after(() => closer.abort());
   const section: Section = Object.assign(Object.create(Section.prototype), {
     around: { network: { id: zeros, lifetime: 6 * 3_600_000 }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
-    verifier: { home: { id: zeros, generation: 0n, roster, birth: 0 }, stranded: () => key.expired, head: () => ({ prefix: "" }), known: () => ({ scope: "", heads: [], tips: [] }) },
+    verifier: { home: { id: zeros, generation: 0n, roster, birth: 0 }, stranded: () => key.expired, head: (to: string) => ({ prefix: to[0] }), known: () => ({ scope: "", heads: [], tips: [] }) },
     turn: 0,
     current: () => !key.expired,
     members: () => roster.map((key, seat) => ({ key, api: `http://member${seat}` })),
@@ -98,11 +98,12 @@ function rig(t: TestContext) {
     key,
     outbox: () => new Outbox(section, window, identity, zeros, new Map()),
     /** The streams of the calls so far, by their place in the backlog. */
-    offered: () => calls.map(({ message }) => parseInt(message.stream.recipient, 16)),
-    /** Sends a message on each of some new streams. */
-    async backlog(count: number): Promise<void> {
+    offered: () => calls.map(({ message }) => parseInt(message.stream.recipient.slice(1), 16)),
+    /** Sends a message on each of some new streams. A digit names their section. */
+    async backlog(count: number, destination = "0"): Promise<void> {
       for (; count > 0; count--) {
-        const outbox = new Outbox(section, window, identity, (streams++).toString(16).padStart(64, "0"), new Map());
+        const recipient = destination + (streams++).toString(16).padStart(63, "0");
+        const outbox = new Outbox(section, window, identity, recipient, new Map());
         outbox.send(zeros, new Uint8Array(), { raw: true }).catch(() => {});
       }
       await settle();
@@ -372,12 +373,39 @@ test("streams that their recipients refuse hold up no other, and go on trying", 
   assert.equal(new Set(offered().slice(before)).size, 41);
 });
 
-test("in a browser, accepted mail takes turns in few calls, and new mail goes first", async (t) => {
+function browserRig(t: TestContext): ReturnType<typeof rig> {
   const versions = Object.getOwnPropertyDescriptor(process, "versions")!;
   Object.defineProperty(process, "versions", { ...versions, value: {} });
   t.after(() => Object.defineProperty(process, "versions", versions));
-  const { calls, offered, backlog, wait } = rig(t);
   t.mock.method(performance, "now", () => Date.now());
+  return rig(t);
+}
+
+for (const [where, makeRig] of [["in Node", rig], ["in a browser", browserRig]] as const) {
+  test(`${where}, a backlog for a section that is down holds up no other, though the window has shrunk`, async (t) => {
+    const { calls, offered, backlog, wait } = makeRig(t);
+    let told = 0;
+    const sayFull = async (seconds: number) => {
+      for (let tenths = 0; tenths < 10 * seconds; tenths++, await wait(100)) {
+        for (const call of calls.slice(told, (told = calls.length))) {
+          if (!call.signal.aborted) await call.say({ waiting: { full: true } });
+        }
+      }
+    };
+    await backlog(1, "1");
+    await sayFull(1);
+    await backlog(99, "1");
+    await sayFull(60);
+    for (let near = 100; near < 105; near++) {
+      await backlog(1);
+      await sayFull(10);
+      assert.ok(offered().includes(near), `stream ${near} has had no turn`);
+    }
+  });
+}
+
+test("in a browser, accepted mail takes turns in few calls, and new mail goes first", async (t) => {
+  const { calls, offered, backlog, wait } = browserRig(t);
   let answered = 0;
   const acceptAll = async (seconds: number) => {
     const before = calls.length;
