@@ -80,3 +80,30 @@ func TestAMessageIsRankedAboveAnyStreamThatMayBeForgotten(t *testing.T) {
 		})
 	}
 }
+
+// The section knows of no higher rank. But it may have forgotten one, of mail that is still unread.
+func TestAMessageThatLeavesDaysLateIsRankedAnew(t *testing.T) {
+	inWorld(t, func(w *world) {
+		config := client.Config{Secret: alice(), Dir: w.TempDir()}
+		sender := w.connected(config)
+		w.arrives(w.send(sender, "early"))
+		w.do(func() { w.refusal = mail.ErrOverloaded })
+		w.send(sender, "late")
+		time.Sleep(time.Second)
+		_ = sender.Close() // with a message unsent
+		for range 10 {
+			w.outlastKeys()
+		}
+		w.do(func() { w.refusal = nil })
+		w.open(config)
+		time.Sleep(time.Minute)
+		w.do(func() {
+			for _, b := range w.boxes {
+				if rank := b.messages[len(b.messages)-1].Rank; rank <= mail.RankAt(time.Now().Add(-48*time.Hour)) {
+					w.Errorf("a forgotten stream may have a rank above %d", rank)
+				}
+			}
+		})
+		w.mailboxHas("early", "late")
+	})
+}

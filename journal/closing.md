@@ -15,6 +15,19 @@ Heads stayed for good ([streams.md](streams.md)). At the target's 15,000 streams
 | A closing time in the stream's name, as once before | It changes every signed format, and closes streams that need not be. |
 | **An hour in the nonce, and one horizon for the section** | Chosen. No signed format changes. A random nonce has no date, or one centuries ahead, so older streams stay open. About two in a million for each year of a network's age look older, and can be refused. |
 
+## Fingerprints
+
+The horizon alone refused [every old stream that the section had never seen](bugs/KN10.md). So a closed outbox now leaves four bytes of its name's hash for 60 days, in pages by day and by its sender's prefix (`stream/closed.go`). The sizes are calculated, at the target's rate.
+
+| Option | Verdict |
+|---|---|
+| One Bloom filter in the horizon's record | A record holds some 3,000 streams, which is 12 minutes. |
+| Bloom filters by hour and hash | A merge must combine every page while mail waits. |
+| A tombstone for each stream, without evidence | Exact, but 45 bytes each: a gigabyte for 60 days. |
+| **Sorted fingerprints, in pages by day and prefix** | Chosen. 90 MB. A split keeps all pages, a merge grafts a range for each day, and a day expires by one graft. A false match has a chance of at most 1 in 4 million. A flood fills only its own pages, which then match everything. |
+
+The number of a day's pages follows from the number of boxes in the state, since members need not have equal disks. With the fingerprints, the fullest node of `make closing` held 688 boxes and 1,497 KiB on day 90, and `BenchmarkPrune` took 1.2 s on a busy machine.
+
 ## How members agree
 
 Boxes only ever grow, and a closing state must cover the members' reports. A deletion fits neither.
@@ -64,7 +77,7 @@ Grants are only in memory, so a member grants nothing for a head from before it 
 
 ## What it costs
 
-- A sender that returns after its stream has been closed gets no receipt, even if its message never left.
+- A sender that returns after its stream has been closed gets no receipt.
 - [Counts of missed mail](bugs/ST9.md) come from the heads. A tally keeps each lasting recipient's total, but the count for one sender falls.
 - [A flood of streams with no date](bugs/RM2.md) still fills a section for good.
 - A node that was away for days keeps the mail that it then held unread, as mail that its source cannot certify again. It asks about that once after each start, and only a salvage serves it.

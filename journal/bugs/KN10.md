@@ -1,22 +1,34 @@
-# KN10. A saved message that has never left is refused once its section has forgotten streams of its age
+# KN10. A saved message can end as "may have arrived" if it first leaves two months late, or its copy is far behind
 
-State: open.
+State: open. Most of it is fixed.
 
 **Found by.** A review of the costs that [ST1](ST1.md) and [SR1](SR1.md) admit.
 
-**How it showed.** A section that was short of room forgot one stream, after 62 hours. It then refused another stream of the same hour, which it had never seen. Its sender is told that the message "may have arrived".
+**How it showed.** A section that was short of room forgot one stream, after 62 hours. It then refused another stream of the same hour, which it had never seen. Its sender was told that the message "may have arrived".
 
-**Cause.** One horizon stands for all forgotten streams. Take a directory with a saved message, and a backup of it. In one history the original sends the message, the section forgets the stream, and the backup is restored. In the other, nothing is sent.
-Sender and section then have the same state in both, so whatever delivers the message in the second delivers it twice in the first.
+**Cause.** One horizon stood for all forgotten streams. Take a directory with a saved message, and a backup of it. In one history the original sends the message, the section forgets the stream, and the backup is restored. In the other, nothing is sent.
+Sender and section then had the same state in both, so whatever delivered the message in the second delivered it twice in the first.
 
-**Fix.** None has been built. These were worked through on paper.
+**Fix.** A closed outbox leaves [a fingerprint of four bytes](../closing.md#fingerprints) in the section's state for 60 days. A stream that has none is taken.
+The section may have forgotten higher ranks of that sender's, so both clients now rank a message anew if its unchecked rank is over 36 hours old.
 
-| Idea | Why it fails |
+**What is left.** Nothing is lost or repeated in these cases, and the sender is told.
+
+| Case | Expected failure |
+|---|---|
+| The stream is over 62 days old, and the section has closed a younger one. | `TestTheListOfClosedStreams/Expired` |
+| The section has closed 1,024 streams of that day from the sender, or from those that share its page. In a full section of 8 GiB a page is for a thousandth of the addresses. | `TestTheListOfClosedStreams/FullPage` |
+| A restored copy's letter has been followed by over 256 messages in its stream ([SR1](SR1.md)). | `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone` |
+
+Some bound is forced. Let a sender save n messages in n streams, and send each or not by a coin. A backup that then offers all n reads the coins back, so the section must keep n bits for good.
+
+**Ideas that fail.**
+
+| Idea | Why |
 |---|---|
 | Note on disk that a message has left, and send one without that note in a new stream | A backup from before the note sends it twice. So does a snapshot of a running client. |
 | Use a stream without a date for a message that is saved offline | Every message is saved before it leaves, and such streams [fill a section for good](RM2.md). |
-| Keep a Bloom filter of the forgotten streams, and take a stream that it lacks | It is safe, and about ten bits for each stream would spare 99 late messages in 100. But members must agree on it through splits and merges, and a flood fills it. It moves the bound, and is the one idea left to build. |
 
-For SR1's part, a restored file [no longer needs a recount](LO7.md) until its last part. A restored letter that is far behind still does.
+**Test.** `TestAMessageThatNeverLeftIsTakenDaysLater`, `TestJustTheClosedStreamsStayClosed` through random splits and merges, `TestAMessageThatLeavesDaysLateIsRankedAnew` and `order.test.ts`.
 
-**Test.** `TestAMessageThatNeverLeftIsTakenDaysLater`, in `internal/protocol/core`, is expected to fail.
+**Cost.** By calculation, 90 MB on each disk at the target's 15,000 streams an hour, outside `disk`. A section that has closed nothing pays nothing. A message that leaves over 36 hours late asks one or two more questions.

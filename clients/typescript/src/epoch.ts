@@ -37,6 +37,10 @@ export const writable = (network: Calendar, nonce: Hex): boolean =>
 export const forgettable = (network: Calendar, nonce: Hex, time: number): boolean =>
   epochOf(nonce) > 0 && epochAt(network, time) >= epochOf(nonce) + writableEpochs + keptEpochs;
 
+/** Says whether a section may have forgotten a stream with a higher rank than one, so that no check can clear it. */
+export const staleRank = (network: Calendar, rank: bigint): boolean =>
+  rank > 0n && rank / 1024n < Date.now() - (keptEpochs - writableEpochs) * epochLength(network);
+
 /**
  * How far below its sender's clock a message may be ranked. The rank must stay above those of the streams that a section
  * has forgotten, which were last written keptEpochs ago.

@@ -373,6 +373,18 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual((await drain(bob)).map(text), [..."12ab34"]);
   });
 
+  test("a rank from days ago is replaced, since the section may have forgotten a higher one", async (t) => {
+    const [bob, sender] = [new Identity(), await open(t, new Identity())];
+    await sender.send(`${new Identity()}`, "its history comes");
+    const { history } = [...(sender as any).outboxes.values()][0].terms;
+    const ago = (hours: number) => 1024n * BigInt(Date.now() - hours * 3_600_000);
+    t.mock.method(history, "tick", () => ago(100));
+    const follow = t.mock.method(history, "follow");
+    await sender.send(`${bob}`, "late");
+    assert.ok(follow.mock.calls.some(({ result }: { result: bigint }) => result > ago(2)));
+    assert.deepEqual((await drain(await open(t, bob))).map(text), ["late"]);
+  });
+
   test("a copy gets the receipt of a message that it never ranked", async (t) => {
     const [alice, bob, [store, copy]] = [new Identity(), new Identity(), copiedAt(1)];
     await (await open(t, alice, { store })).send(bob.toString(), "1");

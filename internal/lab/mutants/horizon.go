@@ -13,11 +13,15 @@ func horizonMutants() []mutant {
 		third, "false claims got",
 	}, {
 		"horizon: a merge drops the sibling's", "internal/protocol/repair/horizon.go",
-		"theirs.Within(s.ledger.Closure.FurthestHorizon(birth))", "theirs.Within(stream.Horizon{})",
+		"theirs.Within(furthest)", "theirs.Within(stream.Horizon{})",
 		closed, "a restored sender was told",
 	}, {
 		"horizon: a split drops it", "internal/protocol/repair/states.go",
-		"Last: stream.HorizonKey", "Last: table.Range.Last",
+		"Last: stream.HorizonRange.Last", "Last: table.Range.Last",
 		closed, "a restored sender was told",
+	}, {
+		"horizon: a merge drops the sibling's fingerprints", "internal/protocol/stream/closed.go",
+		"l.Root, theirs.Root, d.pagesWithin(sibling)", "l.Root, l.Root, d.pagesWithin(sibling)",
+		inPackage("protocol/repair", "TestJustTheClosedStreamsStayClosed"), "is open again",
 	}}
 }

@@ -254,7 +254,7 @@ func (s *Stream) signAbove(ask rankRequest, waited bool) {
 	const refusedStep, restoredStep, freshStep = 1, 3, 5
 	covered, step := s.between(ask.number-1, min(ask.covered, s.Tail().Number)), uint64(freshStep)
 	least := covered[0].Message.Rank
-	if least == mail.Unranked {
+	if least == mail.Unranked || s.m.stale(least) {
 		// Readers would take a rank just as the clock gives it for the time of sending, and mark the letter as late.
 		least = mail.RankAt(s.m.now.Add(-mail.RankLeeway(s.m.network))) + freshStep
 	}

@@ -30,6 +30,13 @@ func (s *Stream) cover() uint64 {
 	return s.Tail().Number
 }
 
+// stale reports whether no check can clear a rank, since the section may have forgotten a stream with a higher one.
+// Those were last written KeptEpochs ago. The margin is for clocks that are ahead.
+func (m *Machine) stale(rank uint64) bool {
+	age := (1 + mail.KeptEpochs - mail.WritableEpochs).Start(m.network).Sub(m.network.Founded)
+	return 0 < rank && rank < mail.RankAt(m.now.Add(-age))
+}
+
 // checkRanks goes on with the messages whose ranks are unchecked, unless a question is under way.
 func (s *Stream) checkRanks() {
 	if s.checked < s.delivered.Number { // a copy has had them delivered
@@ -38,7 +45,7 @@ func (s *Stream) checkRanks() {
 	unchecked := s.between(s.checked, s.Tail().Number)
 	switch {
 	case len(unchecked) == 0 || s.ranking != nil:
-	case s.tooLow:
+	case s.tooLow || s.m.stale(unchecked[0].Message.Rank):
 		s.askRank(rankRequest{number: s.checked + 1})
 	default:
 		s.askAbove(unchecked[0].Signed)

@@ -1,17 +1,17 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// A section that is short of room forgets one stream. Another of the same hour has been saved, and has never left.
+// A section that is short of room forgets one stream. Others of the same hour have been saved, and have never left.
 func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
 	t.Parallel()
 	const hour = 20 * time.Second
@@ -19,7 +19,7 @@ func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
 		p := &config.Params
 		p.Renewal, p.Lifetime, p.Grace, p.Skew = hour, 6*hour, hour/2, hour/10
 	})
-	var saved [2][]mail.Message
+	var saved [3][]mail.Message
 	for i := range saved {
 		s := w.writer(0)
 		s.stream.Nonce = mail.Dated([8]byte{7: byte(i)}, mail.EpochAt(w.Network, w.now))
@@ -42,5 +42,14 @@ func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
 		}
 		w.run(hour / 4)
 	}
-	knownbug.Expect(t, "KN10", "may have closed it", send(saved[1]))
+	w.must("the message that had never left", send(saved[1]))
+	for _, n := range w.nodes {
+		stop([]*node{n})
+		w.start(n)
+		w.run(2 * hour)
+	}
+	if err := send(saved[0]); !errors.Is(err, mail.ErrClosed) {
+		t.Errorf("the message of the forgotten stream gets: %v", err)
+	}
+	w.must("another, after restarts", send(saved[2]))
 }

@@ -128,7 +128,7 @@ func TestAnAbsentOldInboxIsConfirmedOnlyAsFarAsTheReaderHasReached(t *testing.T)
 	confirmed := func(horizon mail.Epoch, reached call.Number) bool {
 		s := newSection(t)
 		for _, n := range s.nodes {
-			n.Ledger.Closure.SetHorizon(stream.Horizon{Since: [2]mail.Epoch{horizon, horizon}})
+			n.Ledger.Closure.SetHorizon(stream.Horizon{Since: [2]mail.Epoch{horizon, horizon}}, quorum.Hash{})
 		}
 		late := mail.Stream{
 			Sender: s.nodes.Identity("carol").Public(), Recipient: mail.AddressOf(s.alice.Public()),

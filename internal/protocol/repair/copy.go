@@ -219,7 +219,9 @@ func (cs *Copies) Start(c *Copy) *Copy {
 		within = table.Range
 	case Adopt:
 		cs.ledger.Closure.AwaitHorizon(cs.atlas.Own().Birth)
+	case Report, Proposal, Cover:
 	default:
+		within.Last = stream.HorizonKey // Another root's list of closed outboxes is of no use, and could be endless.
 	}
 	c.bytes = cs.ledger.Totals.Bytes()
 	c.session, c.timeout, c.owed, c.disputes = cs.env.Rand.Uint64(), beat, map[quorum.PublicKey]int{}, disputes{}

@@ -13,13 +13,12 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// The horizon is the third kind of record. It never changes under a key, so every tree has that of the key's root.
+// The horizon and its list of closed outboxes are the third kind of record. They never change under a key, so every
+// tree has those of the key's root.
 //
 // A box's end (Summary.Ends) has no evidence. No copy takes it from another member, and a closing state has it only if
 // over a third of the members report it, since one of those is honest. The next root is that state without its due
 // boxes.
-
-var horizonRange = merkle.Range{First: stream.HorizonKey, Last: stream.HorizonKey}
 
 var errHorizon = errors.New("the tree has another horizon than the key's root")
 
@@ -33,6 +32,30 @@ func (s *States) withHorizon(state quorum.Hash, h stream.Horizon) (quorum.Hash, 
 		return state, err
 	}
 	return s.trees.Update(state, []merkle.Record{{Key: stream.HorizonKey, Value: wire.Encode(new(own.Join(h)))}})
+}
+
+// listIn returns a state's list of closed outboxes.
+func (v *view) listIn(state quorum.Hash) (*stream.ClosedList, error) {
+	h, err := v.horizonIn(state)
+	return &stream.ClosedList{Trees: v.trees, Root: state, Since: h.Since[mail.Outbox]}, err
+}
+
+// withClosed returns a state whose list has some more streams, and has lost the oldest. Its horizon has yet to move.
+func (s *States) withClosed(
+	state quorum.Hash, scope address.Prefix, closed []mail.Stream, oldestKept mail.Epoch,
+) (quorum.Hash, error) {
+	list, err := s.listIn(state)
+	if err != nil || list.Since == 0 && len(closed) == 0 {
+		return state, err
+	}
+	boxes, err := s.trees.Graft(quorum.Hash{}, state, stream.Range(scope))
+	if err == nil {
+		err = list.Add(scope, s.trees.Count(boxes), closed)
+	}
+	if err == nil {
+		err = list.Expire(oldestKept)
+	}
+	return list.Root, err
 }
 
 // Prune returns a closing state without the boxes that are due, and with its horizon and tallies moved past them.
@@ -52,6 +75,7 @@ func (s *States) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 	}
 	var after stream.Horizon
 	var gone []merkle.Record
+	var closed []mail.Stream
 	forgotten := map[address.Address]uint64{}
 	for _, candidate := range candidates {
 		box, _ := stream.ParseRecord(candidate.Key, candidate.Value)
@@ -61,10 +85,13 @@ func (s *States) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 		gone = append(gone, merkle.Record{Key: candidate.Key})
 		after.Since[box.Box] = max(after.Since[box.Box], box.Stream.Epoch()+1)
 		if box.Box == mail.Outbox {
-			after.Pruned = furthest.Pruned
+			after.Pruned, closed = furthest.Pruned, append(closed, box.Stream)
 		} else {
 			forgotten[box.Stream.Recipient] += box.Head.Number
 		}
+	}
+	if state, err = s.withClosed(state, scope, closed, furthest.Since[mail.Outbox]); err != nil {
+		return state, err
 	}
 	if state, err = s.withTallies(state, forgotten); err != nil {
 		return state, err
@@ -100,17 +127,31 @@ func (s *States) mayBeDue(state quorum.Hash, scope address.Prefix) ([]merkle.Rec
 
 // inheritHorizon returns a state whose horizon covers that of a sibling's. A captured sibling may name any,
 // so it counts only as far as an honest one's could go.
-func (s *States) inheritHorizon(state, yielded quorum.Hash, birth time.Time) (quorum.Hash, error) {
+func (s *States) inheritHorizon(
+	state, yielded quorum.Hash, sibling address.Prefix, birth time.Time,
+) (quorum.Hash, error) {
 	theirs, err := s.horizonIn(yielded)
 	if err != nil {
 		return state, err
 	}
-	return s.withHorizon(state, theirs.Within(s.ledger.Closure.FurthestHorizon(birth)))
+	furthest := s.ledger.Closure.FurthestHorizon(birth)
+	if since := theirs.Since[mail.Outbox]; since > 0 {
+		list, err := s.listIn(state)
+		if err == nil {
+			other := &stream.ClosedList{Trees: s.trees, Root: yielded, Since: since}
+			err = list.Absorb(other, sibling, furthest.Since[mail.Outbox])
+		}
+		if err != nil {
+			return state, err
+		}
+		state = list.Root
+	}
+	return s.withHorizon(state, theirs.Within(furthest))
 }
 
 // checkHorizon judges a tree whose horizon differs from that of the tree from which a copy starts.
-func (c *Copy) checkHorizon(value []byte) error {
-	if _, ok := stream.ParseHorizon(value); !ok {
+func (c *Copy) checkHorizon(d merkle.Difference) error {
+	if !stream.ValidHorizon(d.Key, d.To) {
 		return merkle.ErrMalformed
 	}
 	if c.Purpose == Report || c.Purpose == Proposal || c.Purpose == Cover {
@@ -130,11 +171,15 @@ func (c *Copy) tryClosed() error {
 // adoptAbsence is for a dated outbox that a new root lacks, and reports whether nothing is left to do with it.
 // Whether the outbox is closed or only new depends on the root's horizon, so it waits if that has yet to come.
 func (im *importer) adoptAbsence(c *Copy, w *want, live *stream.Entry) bool {
-	h, err := im.horizonIn(c.Root)
+	closed := false
+	list, err := im.listIn(c.Root)
+	if err == nil {
+		closed, err = list.Matches(live.Stream)
+	}
 	switch {
 	case err != nil:
 		c.absent = append(c.absent, w)
-	case live.Stream.Before(h.Since[mail.Outbox]):
+	case closed:
 		im.ledger.Forget(live)
 	default:
 		return false
@@ -146,7 +191,7 @@ func (im *importer) adoptAbsence(c *Copy, w *want, live *stream.Entry) bool {
 func (cs *Copies) finishHorizon(c *Copy) (done bool, err error) {
 	switch {
 	case c.Purpose == Mirror && !c.atHorizon:
-		c.walk, c.atHorizon = cs.trees.Walk(c.From, c.Root, horizonRange, 0), true
+		c.walk, c.atHorizon = cs.trees.Walk(c.From, c.Root, stream.HorizonRange, 0), true
 		return false, nil
 	case c.Purpose != Adopt:
 		return true, nil
@@ -156,7 +201,11 @@ func (cs *Copies) finishHorizon(c *Copy) (done bool, err error) {
 		c.wants, c.absent = c.absent, nil
 		return false, err
 	}
-	cs.ledger.Closure.SetHorizon(h)
+	list, err := cs.trees.Graft(quorum.Hash{}, c.Root, stream.ListRange)
+	if err != nil {
+		return false, err
+	}
+	cs.ledger.Closure.SetHorizon(h, list)
 	return true, nil
 }
 

@@ -33,7 +33,7 @@ func BenchmarkPrune(b *testing.B) {
 	r := &States{view: &view{ledger: ledger, trees: ledger.Versions.Trees()}}
 	for b.Loop() {
 		root, err := r.Prune(state, address.Prefix{}, network.Founded.Add(1000*time.Hour))
-		if left := r.trees.Count(root); err != nil || left != boxes-due+1 { // with the horizon
+		if left := r.trees.Count(root); err != nil || left != boxes-due+2+512 { // with the horizon and its list
 			b.Fatal(left, err)
 		}
 	}

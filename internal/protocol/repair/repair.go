@@ -191,7 +191,8 @@ func (r *Repair) Sweep(keep []quorum.Hash, cursor []byte) []byte {
 	if r.States.DiskFull() {
 		r.offered = quorum.Hash{} // It would keep mail that has been read until the next peer asks, minutes later.
 	}
-	cursor = r.ledger.Versions.Sweep(append(keep, r.offered, r.Orphans.root(), r.atlas.Table.Live().Root), cursor)
+	keep = append(keep, r.offered, r.Orphans.root(), r.atlas.Table.Live().Root, r.ledger.Closure.List())
+	cursor = r.ledger.Versions.Sweep(keep, cursor)
 	if r.ledger.Versions.SweptEnough(cursor) && !r.States.DiskFull() {
 		return nil
 	}

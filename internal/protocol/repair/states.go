@@ -32,6 +32,9 @@ func (s *States) Commit(scope address.Prefix) (quorum.Hash, error) {
 	if err == nil {
 		all, err = s.trees.Graft(all, s.atlas.Table.Live().Root, table.Range)
 	}
+	if list := s.ledger.Closure.List(); err == nil && list != (quorum.Hash{}) {
+		all, err = s.trees.Graft(all, list, stream.ListRange)
+	}
 	if err == nil {
 		all, err = s.withHorizon(all, s.ledger.Closure.Horizon())
 	}
@@ -42,9 +45,9 @@ func (s *States) Commit(scope address.Prefix) (quorum.Hash, error) {
 }
 
 // Select returns the part of a state with which a section under a prefix starts: its mail, the whole table,
-// and the horizon.
+// and the horizon with its list.
 func (s *States) Select(state quorum.Hash, scope address.Prefix) (quorum.Hash, error) {
-	keys, err := s.trees.Graft(quorum.Hash{}, state, merkle.Range{First: table.Range.First, Last: stream.HorizonKey})
+	keys, err := s.trees.Graft(quorum.Hash{}, state, merkle.Range{First: table.Range.First, Last: stream.HorizonRange.Last})
 	if err != nil {
 		return keys, err
 	}
@@ -53,7 +56,7 @@ func (s *States) Select(state quorum.Hash, scope address.Prefix) (quorum.Hash, e
 
 // Absorb returns a state with the mail and the horizon that a sibling has yielded added to it.
 func (s *States) Absorb(state, yielded quorum.Hash, sibling address.Prefix, birth time.Time) (quorum.Hash, error) {
-	state, err := s.inheritHorizon(state, yielded, birth)
+	state, err := s.inheritHorizon(state, yielded, sibling, birth)
 	if err != nil {
 		return state, err
 	}

@@ -69,8 +69,8 @@ func (im *importer) parse(c *Copy, differences []merkle.Difference) (wants []*wa
 		if table.Owns(d.Key) && len(d.To) == 0 {
 			continue
 		}
-		if d.Key == stream.HorizonKey {
-			if err := c.checkHorizon(d.To); err != nil {
+		if stream.InHorizon(d.Key) {
+			if err := c.checkHorizon(d); err != nil {
 				return nil, err
 			}
 			continue

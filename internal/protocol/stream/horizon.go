@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"maps"
 	"time"
@@ -13,16 +14,22 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
-// A box leaves the section's state only at a handover, and leaves nothing of its own behind. The horizon stands for
-// all that have left. The invariant: an outbox that is dated before the horizon, and that the root of the section's
+// A box leaves the section's state only at a handover. The horizon says how recent those that have left can be, and the
+// ClosedList which outboxes they can be. The invariant: an outbox that the list matches, and that the root of the section's
 // key lacks, is never written again. Package closing chooses the boxes, and repair.States.Prune takes them out.
 
-// HorizonKey is the horizon's place in the tree of a section's state. A section that has closed nothing has none.
-var HorizonKey = merkle.Key{2}
+const horizonKind = 2
 
-var storedHorizon = kv.Key(kv.Self, []byte("horizon"))
+// HorizonKey is the horizon's place in the tree of a section's state. A section that has closed nothing has none.
+var HorizonKey = merkle.Key{horizonKind}
+
+var (
+	storedHorizon = kv.Key(kv.Self, []byte("horizon"))
+	storedList    = kv.Key(kv.Self, []byte("closed"))
+)
 
 // Horizon says how far back a section remembers.
 type Horizon struct {
@@ -79,6 +86,7 @@ type Closure struct {
 	store kv.Store
 
 	horizon Horizon
+	list    ClosedList // in a tree that has nothing else
 	// unsure is the furthest that the outboxes' horizon of a root may be, while that root is being adopted.
 	unsure mail.Epoch
 	due    map[Slot]bool
@@ -86,9 +94,11 @@ type Closure struct {
 	fresh map[Slot]bool
 }
 
-func openClosure(n *chain.Network, store kv.Store) Closure {
+func openClosure(n *chain.Network, store kv.Store, trees merkle.Store) Closure {
 	c := Closure{net: n, store: store, due: map[Slot]bool{}, fresh: map[Slot]bool{}}
 	kv.Load(store, storedHorizon, &c.horizon)
+	c.list = ClosedList{Trees: trees, Since: c.horizon.Since[mail.Outbox]}
+	kv.Load(store, storedList, &c.list.Root)
 	return c
 }
 
@@ -103,17 +113,24 @@ func (c *Closure) note(slot Slot, e *Entry) {
 // Horizon returns that of the last root that the ledger has adopted.
 func (c *Closure) Horizon() Horizon { return c.horizon }
 
+// List returns the tree of that root's ClosedList, which a sweep must keep.
+func (c *Closure) List() quorum.Hash { return c.list.Root }
+
 // AwaitHorizon begins the adoption of a key's root. Until SetHorizon no outbox opens that the root may have closed.
 func (c *Closure) AwaitHorizon(birth time.Time) {
 	c.unsure, c.fresh = mail.OldestKept(c.net, birth), map[Slot]bool{}
 }
 
-// SetHorizon ends the adoption of a root.
-func (c *Closure) SetHorizon(h Horizon) {
+// SetHorizon ends the adoption of a root. The list is the tree of that root's records in ListRange.
+func (c *Closure) SetHorizon(h Horizon, list quorum.Hash) {
 	if h != c.horizon {
 		c.store.Put(storedHorizon, wire.Encode(&h))
 	}
+	if list != c.list.Root {
+		c.store.Put(storedList, wire.Encode(&list))
+	}
 	c.horizon, c.unsure = h, 0
+	c.list.Root, c.list.Since = list, h.Since[mail.Outbox]
 }
 
 // Refuses returns why nothing may be written to a box, or nil. It is mail.ErrClosed if that holds for ever.
@@ -125,16 +142,24 @@ func (c *Closure) Refuses(e *Entry) error {
 		return nil
 	case e.Stream.Before(c.unsure):
 		return mail.ErrUnavailable
-	case e.Stream.Before(c.horizon.Since[mail.Outbox]):
+	}
+	switch closed, err := c.list.Matches(e.Stream); {
+	case err != nil:
+		return mail.ErrUnavailable
+	case closed:
 		return mail.ErrClosed
 	}
 	return nil
 }
 
-// Forgotten reports whether a box is absent, and behind the horizon. Such an outbox is closed: it is never certified.
+// Forgotten reports whether a box is absent, and may have gone. Such an outbox is closed: it is never certified.
 func (l *Ledger) Forgotten(box mail.Box, name mail.Stream) bool {
 	behind := l.Closure.unsure == 0 && name.Before(l.Closure.horizon.Since[box])
-	return behind && l.entries.get(box, name).Empty()
+	if !behind {
+		return false
+	}
+	e := l.entries.get(box, name)
+	return e.Empty() && (box == mail.Inbox || errors.Is(l.Closure.Refuses(e), mail.ErrClosed))
 }
 
 // ClosedUnderParent reports whether a stream was closed under the parent of the section's key too.

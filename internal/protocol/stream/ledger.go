@@ -49,7 +49,7 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 		Totals:  Totals{mailboxes: map[address.Address]int64{}, senders: map[quorum.PublicKey]*sender{}},
 	}
 	l.Versions.open(store, &l.entries, &l.Bodies)
-	l.Closure, l.Bodies = openClosure(n, store), openBodies(store)
+	l.Closure, l.Bodies = openClosure(n, store, l.Versions.Trees()), openBodies(store)
 	l.Retained = openRetained(store)
 	l.Records = Records{store, &l.entries, &l.Bodies}
 	l.Signatures = Signatures{net: n, entries: &l.entries}
