@@ -30,6 +30,20 @@ func (l *Leaders) ShedLead() {
 	default:
 		return
 	}
+	l.announce()
+}
+
+// SetFull says whether the node turns parcels away for lack of room. The lead then passes to a member that has room,
+// or each parcel would wait for its retransmission.
+func (l *Leaders) SetFull(full bool) {
+	if self := l.record(l.env.Self.Key); self.full != full {
+		self.full = full
+		l.announce()
+	}
+}
+
+// announce tells the members what the node now says of itself.
+func (l *Leaders) announce() {
 	l.env.SendAll(l.atlas.Own().Members, (*peer.Pong)(l.introduction(0)))
 	l.wake()
 }

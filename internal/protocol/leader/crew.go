@@ -37,7 +37,8 @@ func (l *Leaders) Enlist(count int) {
 		return
 	}
 	others := slices.DeleteFunc(l.candidates(), func(node chain.Node) bool {
-		return node.Key == l.env.Self.Key || l.gone(node.Key) || l.Trip(node.Key) == 0
+		unfit := l.gone(node.Key) || l.record(node.Key).full
+		return node.Key == l.env.Self.Key || unfit || l.Trip(node.Key) == 0
 	})
 	// The nearest are as central as the leader, and cost a parcel the least time.
 	slices.SortStableFunc(others, func(a, b chain.Node) int {

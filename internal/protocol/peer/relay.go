@@ -148,6 +148,7 @@ type Ping struct {
 	Nonce     uint64
 	Score     Score
 	Burdened  bool // its machine is much busier than the others', so it would rather not lead
+	Full      bool // it turns parcels away for lack of room, so it leads only if no other can
 	Landmarks []quorum.PublicKey
 }
 
@@ -156,6 +157,7 @@ func (m *Ping) Code(c *wire.Coder) {
 	c.Uint(&m.Nonce)
 	wire.Small(c, &m.Score, math.MaxUint8)
 	c.Bool(&m.Burdened)
+	c.Bool(&m.Full)
 	wire.List(c, &m.Landmarks, MaxLandmarks)
 }
 
