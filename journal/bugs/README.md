@@ -23,7 +23,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [WA56](WA56.md): A gateway can still give the receipt of a key that another copy has deleted, until it next reads the key log. Nothing is sent twice. (`TestApplications/either_gateway_answers_for_a_key`)
-- [KN10](KN10.md): A saved message that first leaves over 48 hours late is never delivered if its section, short of room, has forgotten streams of that age. Its sender is told that it may have arrived. (`TestAMessageThatNeverLeftIsTakenDaysLater`)
+- [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late from a sender that opened over a thousand streams that day. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
 ## A section stops, or refuses new mail
@@ -66,7 +66,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Late mail
 
 - [HG57](HG57.md): If two sections have let each other's keys expire, their mail waits while the anchors and one of the two ways between them are down. (`TestOpenBugs/HG57`)
-- [HG73](HG73.md): While the leader of a recipient's section has a full disk, each part of a file can take about 3 s, though the other members have room. Nothing is lost. (`TestALeaderWhoseDiskIsFullSlowsNoFile`)
 - [RB9](RB9.md): If over half of a recipient's section loses mail while its outbox is in doubt, as after a long outage, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAnOutboxInDoubtPassesAGap`)
 - [EV1](EV1.md): During rolling reboots a `send` that has state can be refused while all anchors are off, though its section is serving. It says so, and nothing is lost. (`make everyday ONLY=reboots`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)

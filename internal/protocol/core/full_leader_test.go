@@ -34,3 +34,28 @@ func TestAMemberWhoseDiskIsFullSlowsNoFile(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWhoseDiskIsFullSlowsNoFile(t *testing.T) {
+	t.Parallel()
+	const parts, limit = 20, 15 * time.Second
+	took := func(disk core.Disk) time.Duration {
+		w := newNetwork(t, 0).warm()
+		member, s, began := w.nodes[2], w.writer(0), w.now
+		w.turn(w.node(w.status(member).Leader), disk)
+		for part := range parts {
+			id := w.call(member, call.Send{Messages: s.write(1, 60_000)})
+			for sent := w.now; w.outcome(id) != nil; w.run(50 * time.Millisecond) {
+				if w.now.Sub(sent) > 30*time.Second {
+					t.Fatalf("part %d has no receipt: %v", part, w.outcome(id))
+				}
+			}
+		}
+		return w.now.Sub(began)
+	}
+	if with := took(core.Disk{}); with > limit {
+		t.Fatalf("with room, too, it takes %v", with)
+	}
+	if without := took(core.Disk{Full: true}); without > limit {
+		t.Errorf("%d parts took %v", parts, without)
+	}
+}

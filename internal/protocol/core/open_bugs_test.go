@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
-	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 )
 
@@ -45,28 +44,4 @@ func TestAFounderThatIsRestoredAndCutOffServesNobody(t *testing.T) {
 	l.founder.store, l.attained = l.backup, attained
 	l.restart(core.Config{})
 	knownbug.Expect(t, "KN7", "a network of its own", l.servesAlone())
-}
-
-func TestALeaderWhoseDiskIsFullSlowsNoFile(t *testing.T) {
-	t.Parallel()
-	const parts, limit = 20, 15 * time.Second
-	took := func(disk core.Disk) time.Duration {
-		w := newNetwork(t, 0).warm()
-		member, s, began := w.nodes[2], w.writer(0), w.now
-		w.turn(w.node(w.status(member).Leader), disk)
-		for part := range parts {
-			id := w.call(member, call.Send{Messages: s.write(1, 60_000)})
-			for sent := w.now; w.outcome(id) != nil; w.run(50 * time.Millisecond) {
-				if w.now.Sub(sent) > 30*time.Second {
-					t.Fatalf("part %d has no receipt: %v", part, w.outcome(id))
-				}
-			}
-		}
-		return w.now.Sub(began)
-	}
-	if with := took(core.Disk{}); with > limit {
-		t.Fatalf("with room, too, it takes %v", with)
-	}
-	without := took(core.Disk{Full: true})
-	knownbug.Expect(t, "HG73", "parts took", knownbug.If(without > limit, "%d parts took %v", parts, without))
 }
