@@ -221,7 +221,11 @@ func (c *client) start(request clientcore.Call, asked time.Duration) {
 		c.via = node
 	}
 	x := &clientCall{request: request.Request, asked: asked, wanted: true}
-	hear := func(event call.Event, last bool) { c.receive(request.ID, x, event, last) }
+	c.traceCall("sim: calls", node, request.ID, request.Request)
+	hear := func(event call.Event, last bool) {
+		c.traceCall("sim: hears", node, request.ID, event)
+		c.receive(request.ID, x, event, last)
+	}
 	if open := c.halfOpen(node); len(open) > 0 {
 		x.exchange = c.reset(node, open, hear)
 	} else {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"reflect"
 
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -17,6 +18,29 @@ func (w *World) traceFrame(from, to *Node, data []byte) {
 			to.log.Debug("sim: frame", "from", from, "says", describe(m))
 		}
 	}
+}
+
+// traceCall logs a client's request, or an event of the answer.
+func (c *client) traceCall(verb string, node *Node, id call.ID, said any) {
+	w := c.host.w
+	if !w.setup.Frames {
+		return
+	}
+	gist := ""
+	switch m := said.(type) {
+	case call.Send:
+		first, last := &m.Messages[0], &m.Messages[len(m.Messages)-1]
+		gist = fmt.Sprintf("#%x %d to %d", first.Stream.Nonce[6:], first.Number(), last.Number())
+	case call.Waiting:
+		gist = fmt.Sprintf("full %v busy %v", m.Full, m.Busy != nil)
+	case call.Accepted:
+		gist = fmt.Sprintf("%s kept %v", claimed(&m.Attestation), m.Attestation.Kept)
+	case call.Delivered:
+		gist = claimed(&m.Attestation)
+	case call.Refused:
+		gist = m.Reason.Error()
+	}
+	w.logger(c.name).Debug(verb, "node", node, "call", id, "says", fmt.Sprintf("%T %s", said, gist))
 }
 
 // describe gives the gist of a message.
