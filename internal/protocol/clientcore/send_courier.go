@@ -265,7 +265,7 @@ func (k *courier) watch(now time.Time) time.Time {
 	if !k.held(first) {
 		return now.Add(nothingDue)
 	}
-	probing := first > k.accepted && k.m.section.stalled() // its calls then do the work of pings
+	probing := first > k.accepted && k.unheard(k.route) // its calls then do the work of pings
 	if !k.m.section.busy() && !k.route.busy && !probing {
 		k.m.section.watch(k.holders(first))
 	}

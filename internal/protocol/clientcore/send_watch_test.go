@@ -99,3 +99,24 @@ func TestOneHolderThatHasRestartedHasAllPinged(t *testing.T) {
 		t.Errorf("only %d holders have been pinged", pinged)
 	}
 }
+
+// Over a third are silent at first, so the section counts as stalled. Those who then say to wait lose power.
+func TestAClientNoticesAPowerLossInASectionThatHadStalled(t *testing.T) {
+	r := newRigOf(t, 25, clientcore.Identity{Resend: time.Second}, 1)
+	r.dead = map[chain.Contact]bool{}
+	r.backlog(0, 1)
+	for _, node := range r.chain.Census(r.chain.Genesis()).Members {
+		r.dead[node.Contact] = true
+	}
+	r.wait(2 * time.Minute)
+	offers := len(r.offered())
+	for len(r.offered()) == offers {
+		r.wait(100 * time.Millisecond)
+	}
+	offers = len(r.offered())
+	r.answer(offers-1, call.Waiting{})
+	r.wait(20 * time.Second)
+	if len(r.offered()) == offers {
+		t.Error("in 20 s it has called no further member")
+	}
+}

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,7 +108,7 @@ func (m *Machine) judge(from *member, verdict error) error {
 type exchange struct {
 	id     call.ID
 	to     *member
-	began  time.Time // until its first answer
+	began  time.Time // until its first answer, if that is timed
 	scope  *scope
 	single bool // it has one answer
 	limit  timer.Timer
@@ -119,10 +120,10 @@ type exchange struct {
 // open starts a call. After each event, the hearer must resume it or hang up.
 func (m *Machine) open(sc *scope, to *member, request call.Request, hear func(call.Event, error)) *exchange {
 	m.lastCall++
-	x := &exchange{id: m.lastCall, to: to, began: m.now, scope: sc, single: !Streams(request), hear: hear}
+	x := &exchange{id: m.lastCall, to: to, scope: sc, single: !Streams(request), hear: hear}
 	m.calls[x.id] = x
-	if to.unanswered.IsZero() {
-		to.unanswered = m.now
+	if m.section.timesAnswer(to, request) {
+		x.began, to.unanswered = m.now, cmp.Or(to.unanswered, m.now)
 	}
 	for ; sc != nil; sc = sc.parent {
 		sc.calls = append(sc.calls, x)
