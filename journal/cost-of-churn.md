@@ -114,7 +114,7 @@ The first leader is a hash of the generation, modulo the roster's size, and that
 7 seats lead in seven generations, 4 of 14, 8 of 27, and 21 of 30. So two usurpers could lead five times in a row.
 [A rotation](cost-of-churn-rotation.patch) ends that, and was not kept. Eight hostile members of 25 could still outlast the
 30 s, and seven fault tests depend on today's order. One of those needs a leader twice in a row. Under another,
-`FuzzSplice` met a routed `Ask` that was repeated without a pause, which was not traced.
+`FuzzSplice` met a routed `Ask` that was repeated without a pause, which was [HG81](bugs/HG81.md).
 
 To refuse a mere renewal while a sibling has yielded was not built. An honest leader proposes one if too few hold the
-sibling's state, and the absorbing section would then stay sealed for the asker's sake.
+sibling's state, and the absorbing section would then stay sealed for the asker's sake. It was [built later](bugs/SD4.md), with a bound on that time.

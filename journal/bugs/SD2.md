@@ -1,15 +1,19 @@
-# SD2. Mail is late through a merge and a split in a row, beside a hostile third
+# SD2. Over a dozen hostile leaders in a row make the mail of a merge late
 
 State: open.
 
-**Found by.** The simulator, in seed 413452 at 8b3ee76.
+**Found by.** The simulator, in seed 413452 at 8b3ee76. What is left was found by a script.
 
 **How it showed.** An accepted message had not arrived 30 s after the last fault. Meanwhile its section had asked to merge, yielded, been absorbed and split again. Nine seconds after the split, six of its 23 members were still catching up.
 
-**Cause.** Each handover of the series is slowed by the silent members, and the mail waits through all of them. Why the last catching up took so long was not traced.
+**Cause.** Two of the six were honest. They had been sent the new census, and had dropped it, since an answer without it had ended their fetch.
 
-**Fix.** None has been tried.
+The pauses of a merge also add up. The asker's mail waits from the seal of its yield to the absorption, and each hostile leader in either agreement costs 2.2 s. A third of one section fits in the 30 s, but a third of each does not.
 
-**Test.** `make campaign` can meet it, rarely. No test shows it at present, though nothing has mended it. The seed fails at aae01a19 and at bef4af26, and changes to the clients then made it draw another run, so `TestMailIsInTimeThroughAMergeAndASplitUnderSiege` is now an ordinary check of that seed. A script was tried: sections of 20 and 28 under the same siege, a partition, two leavers and one or four joiners. In 24 seeds its longest wait was 9.5 s, so the seed's other faults matter.
+**Fix.** In part. 83e436b7 takes a census that comes late. With only those three lines, the seed passes at aae01a19, and all are ready 2 s after the split. A hostile leader also [no longer puts off the absorption](SD4.md) by a whole handover.
 
-**Known issue.** If so many leave that sections must merge and split again just after an outage, and a third of their members are hostile, mail can take somewhat over 30 s from the healing. Nothing is lost. No fix has been tried.
+The timeout of 2 s was not shortened, since an honest leader needs over half of it at 150 ms of latency. Nor can the sibling use up its hostile leaders during the yield, because its first honest leader would then have nothing to absorb.
+
+**Test.** `TestHostileLeadersOfBothHalvesOfAMergeMakeNoMailLate` is expected to fail. `TestANewMemberTakesItsCensusThoughAnAnswerWithoutItComesFirst` has the first cause.
+
+**Known issue.** Each hostile leader of a handover holds up its section's mail for 2.2 s. If over a dozen lead in a row across the two halves of a merge, or fewer just after a slow restart, mail takes over 30 s. Nothing is lost.

@@ -1,6 +1,6 @@
-# SD4. A message that must ask for its rank has too little time left for a hostile leader
+# SD4. Three hostile leaders in a row cost a newcomer ten minutes
 
-State: open.
+State: open. It began as late mail, which is fixed.
 
 **Found by.** The simulator, in seed 700026 at e46f83bb. It was one of six failures among seeds 700001 to 700400.
 
@@ -8,9 +8,16 @@ State: open.
 
 **Cause.** The question for a rank comes before the first call, so the times that members and client need to pass over a hostile leader start only after it.
 
-**Fix.** None has been tried.
+**Fix.** The handover after a restart is [hurried](SD1.md), which leaves that time.
 
-**Test.** `make campaign` can meet it, rarely.
+Hostile leaders also renewed the key in place of absorbing a sibling that had yielded (seed 820315 below). With eight of 27, mail waited for over two minutes in 15 of 16 scripted runs.
+A member that could absorb now refuses any other proposal, unless over a third of its Readies lack the sibling's state, or an honest leader has had a turn. The longest of those runs then took 8 s.
+
+**Test.** `TestLeadersThatRenewDoNotHoldUpASectionThatHasYielded`. For what is left, `TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch` is expected to fail.
+
+**Cost.** If some members are silent and a few others still copy the sibling's state, the absorbing section stays sealed until they have it, for up to eleven rounds.
+
+**What is left.** Members cannot refuse a renewal likewise for a newcomer's sake: one that avoids the leaders could then keep a section sealed for those rounds.
 
 **The other five.**
 
@@ -28,11 +35,11 @@ In the first minute of `make heal`, which fails either way, single runs gave 55 
 | Seed | Cause | Since |
 |---|---|---|
 | 820634, 820658, 820536 | Most of an idle section was paused for under 10 s, and signed that it was busy. The peak takes 16 s to fade, so it signed again in later periods. Under that word a client calls one member in 15 s, and a member waits 16 s for a hostile leader. | They pass. A lone wait of over 0.5 s counts as a pause once a second of calm turns has followed (`TestAShortPauseIsAttestedOnlyUntilCalmTurnsFollow`). The first word is still given, and can still cost time. |
-| 820315 | The sender's section had yielded. Two usurpers among its sibling's seven then led five times in a row, and each renewed the key in place of absorbing. The merge took 22.5 s, the certificate came after 29.8 s, and the receipt was not in time. | Open, though the seed now passes: it draws another run. Voters accept a mere renewal while they hold what the sibling has yielded, and [first leaders repeat](../cost-of-churn.md#hostile-leaders). |
+| 820315 | The sender's section had yielded. Two usurpers among its sibling's seven then led five times in a row, and each renewed the key in place of absorbing. The merge took 22.5 s, the certificate came after 29.8 s, and the receipt was not in time. | Fixed, as above. |
 | 820501 | The first leader was a usurper in three sections in a row. After its renewal the wait for a batch starts again, but a newcomer stays only for one batch and two minutes. It had knocked at the fourth for three minutes when the run's 35 ended. | It passes. The first two fruitless renewals in a row do not start the wait again (`TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch`). A third does. |
 | 821064 | All restarted beside a silent third ([BJ6](BJ6.md)), and the operators' word came under 8 s before the key expired. The agreement took 23 s and seven rounds, so the section needs a rescue ([K26](K26.md)). | Open. The simulator excuses an expiry after an outage of `lifetime` less `renewal`, here 90 s, and this one took 88. That leaves no time for the handover. The check was not changed. |
 
 Taking every first lone wait of over 0.5 s for a pause at once ([patch](../busy-word-first-wait.patch), on 1808e8bb) also passed the first three seeds, but the best of `TestFlat/packets` fell from 52 to 34 again.
 With the second of calm turns it is 52, `TestFlat/loopback` has 246 for 244, and `make heal` 25 as before. Each is one run. Seeds 830001 to 830400 then all passed; they were not run without the change.
 
-**Known issue.** If most of a section restarts and a third of its members are hostile, the first message of a new stream can take over 30 s. So can mail that waits for a merge, if several hostile members lead in a row; three such leaders also cost a newcomer ten minutes. No mail was seen to be lost.
+**Known issue.** If hostile members lead three handovers in a row, and only renew the key, a newcomer waits another ten minutes. No mail waits for that.

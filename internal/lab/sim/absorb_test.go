@@ -8,6 +8,8 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -107,6 +109,55 @@ func TestSilentLeadersOfTheSiblingDoNotHoldUpASectionThatHasYielded(t *testing.T
 	attempt(t, "control", script(0))
 	attempt(t, "five", script(5))
 	attempt(t, "eight", script(8))
+}
+
+// Each hostile leader proposes a mere renewal, and they are the first leaders of the sibling's next keys.
+func TestLeadersThatRenewDoNotHoldUpASectionThatHasYielded(t *testing.T) {
+	t.Parallel()
+	sections := []Section{{Prefix("0"), 25}, {Prefix("1"), 27}}
+	w := New(Setup{Seed: 1, Params: Full(), Sections: sections, Anchors: 1, Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond})
+	s := w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("0")))
+	sibling := w.Section(Prefix("1").First())
+	var usurpers []*Node
+	for ahead := uint64(1); len(usurpers) < 8; ahead++ {
+		if n := firstLeader(w, sibling, ahead); !slices.Contains(usurpers, n) {
+			usurpers = append(usurpers, n)
+		}
+	}
+	w.Run(10 * time.Second)
+	w.Attack(attack.Usurp, usurpers...)
+	w.Run(15 * time.Second)
+	for _, n := range w.ordinary("0")[:6] {
+		n.Leave()
+	}
+	w.catch(t, "the yield", func() bool { return w.yielded("0") })
+	s.Send(1, 100)
+	if w.Await("the receipt", Deadline, func() bool { return s.Pending() == 0 }); w.failed() {
+		t.Error(w.violation)
+	}
+}
+
+// A third lead the yield first. They have the key sealed, and then propose nothing. So do a third in the absorption.
+func TestHostileLeadersOfBothHalvesOfAMergeMakeNoMailLate(t *testing.T) {
+	t.Parallel()
+	w, s := sectionsOf25(1, 5, "0", "0", "0", "1")
+	for _, n := range w.ordinary("0")[:6] {
+		n.Leave()
+	}
+	w.catch(t, "the acceptance", func() bool { return w.Section(Prefix("1").First()).Absorbs })
+	for _, key := range w.Sections() {
+		for _, n := range leadersOf(w, key)[:len(key.Roster)-key.Roster.Quorum()] {
+			newMole(w, n).mute = func(m peer.Message) bool {
+				_, votes := m.(*peer.Ballot)
+				return votes
+			}
+		}
+	}
+	sealed := func(n *Node) bool { return inStage(n, call.Sealed) }
+	w.catch(t, "the seal", func() bool { return slices.ContainsFunc(w.ordinary("0"), sealed) })
+	s.Send(1, 100)
+	w.runUntil(2*Deadline, func() bool { return s.Pending() == 0 })
+	knownbug.Expect(t, "SD2", "P4 at", knownbug.If(w.failed(), "%v", w.violation))
 }
 
 // A section of 25 with 8 hostile members absorbs one that is down to 20, whose last 6 are hostile. Five seats are free, which in the

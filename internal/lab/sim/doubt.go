@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/quorum"
@@ -43,6 +44,16 @@ func mayWait(roster quorum.Roster, present []*Node) bool {
 	return away > 0 && (away+min(unsure, minority) >= roster.Quorum() || restored > 0 && len(present)-restored < roster.Quorum())
 }
 
+// strayedFrom reports whether a node has lost its disk, and has been given an address in another section.
+func (n *Node) strayedFrom(section address.Prefix) bool {
+	if !n.replaced {
+		return false
+	}
+	status, _ := n.Status()
+	_, listed := status.Census.Find(n.Contact.Key)
+	return listed && !section.Contains(status.Node.Address)
+}
+
 // reassure does what docs/operating.md says of nodes that wait for members that are gone for good, or hostile.
 func (op *operator) reassure() {
 	w := op.w
@@ -65,7 +76,7 @@ func (op *operator) reassure() {
 		})
 		roster := status.Key.Roster
 		present := slices.DeleteFunc(w.ledger.members(&status.Key), func(other *Node) bool {
-			return slices.Contains(lost, other.Contact.Key)
+			return slices.Contains(lost, other.Contact.Key) || other.strayedFrom(status.Ref.Prefix)
 		})
 		if len(lost) > 0 && len(present) >= roster.Quorum() && mayWait(roster, present) {
 			w.note("operator's word", "node", n, "without", lost)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -56,4 +57,25 @@ func TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch(t *testing.T) {
 		return status.Stage == call.Reserve
 	})
 	mustPass(w, t)
+}
+
+func TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch(t *testing.T) {
+	t.Parallel()
+	params := Full()
+	params.Batch = 10 * time.Minute
+	w := New(Setup{Seed: 1, Params: params, Sections: []Section{{Prefix("*"), 25}}, Anchors: 1, Latency: time.Millisecond})
+	before := w.Sections()[0]
+	for ahead := range uint64(3) {
+		if n := firstLeader(w, before, ahead); !n.hostile {
+			w.Attack(attack.Usurp, n)
+		}
+	}
+	w.Run(15 * time.Second)
+	w.Join()
+	awaitGeneration(w, before.Generation+3, 12*time.Minute)
+	if w.failed() {
+		t.Fatal(w.violation)
+	}
+	admitted := w.runUntil(2*time.Minute, func() bool { return w.Sections()[0].Census != before.Census })
+	knownbug.Expect(t, "SD4", "not admitted", knownbug.If(!admitted, "the newcomer was not admitted in two more minutes"))
 }

@@ -1,20 +1,20 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // The restarted sign no mail until the next key, and the liars use up each wait of the handover.
 func TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird(t *testing.T) {
 	t.Parallel()
-	var late error
 	for _, seed := range []uint64{7, 32, 35, 31, 26} {
 		w := New(Setup{Seed: seed, Params: Full(), Anchors: 1, Latency: 150 * time.Millisecond, Sync: 5 * time.Millisecond, Sections: []Section{{Prefix(""), 25}}})
 		s := w.NewApp(Prefix("")).Open(w.NewApp(Prefix("")))
@@ -29,11 +29,9 @@ func TestMailIsInTimeThoughAllRestartInAHandoverBesideAHostileThird(t *testing.T
 		w.Kill(members[8:]...).Heal()
 		s.Send(1, 100)
 		if w.Await("the receipts", 2*Deadline, func() bool { return s.Pending() == 0 }); w.failed() {
-			late = fmt.Errorf("seed %d: %w", seed, w.violation)
-			break
+			t.Errorf("seed %d: %v", seed, w.violation)
 		}
 	}
-	knownbug.Expect(t, "SD1", "P4 at", late)
 }
 
 // A sealed key signs no mail, so the section must make its next one. Its only neighbour has no quorum meanwhile.
@@ -62,4 +60,57 @@ func TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour(t *testi
 	s.Send(1, 100)
 	w.Await("the receipt", 2*Deadline, func() bool { return s.Pending() == 0 })
 	knownbug.Expect(t, "HG74", `^P4 .* sections 0/\S+ to 0`, knownbug.If(w.failed(), "%v", w.violation))
+}
+
+// leadersOf returns a key's members in the order in which they lead its agreement.
+func leadersOf(w *World, key chain.Trusted) (leaders []*Node) {
+	config := agreement.Config{Generation: key.Generation, Roster: key.Roster}
+	for round := range uint32(len(key.Roster)) {
+		leaders = append(leaders, w.byKey[key.Roster[config.Leader(round)]])
+	}
+	return leaders
+}
+
+// The quorum needs the member that restarts, which signs no mail until the next key. The silent are that key's first leaders.
+func TestMailIsInTimeThoughOneRestartsBesideSilentLeaders(t *testing.T) {
+	t.Parallel()
+	sections := []Section{{Prefix("0"), 24}, {Prefix("1"), 24}}
+	w := New(Setup{Seed: 1, Params: Full(), Anchors: 1, Latency: 150 * time.Millisecond, Sync: 5 * time.Millisecond, Sections: sections})
+	s := w.NewApp(Prefix("1")).Open(w.NewApp(Prefix("1")))
+	s.Send(5, 100)
+	w.Run(20 * time.Second)
+	leaders := leadersOf(w, w.Sections()[1])
+	w.Attack(attack.Silent, leaders[:7]...)
+	w.Run(3 * time.Second)
+	w.Kill(leaders[12]).Heal()
+	s.Send(1, 100)
+	if w.Await("the receipt", 2*Deadline, func() bool { return s.Pending() == 0 }); w.failed() {
+		t.Error(w.violation)
+	}
+}
+
+// A member that has lost its disk and joined another section is away from its own, as the silent are. With two restarts
+// they are too many, so the section waits for its operators' word (BJ6).
+func TestOperatorsCountAMemberThatHasStrayedAsAway(t *testing.T) {
+	t.Parallel()
+	sections := []Section{{Prefix("0"), 25}, {Prefix("1"), 26}}
+	w := New(Setup{Seed: 1, Params: Full(), Anchors: 1, Latency: 20 * time.Millisecond, Sync: time.Millisecond, Sections: sections})
+	s := w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("1")))
+	s.Send(5, 100)
+	w.Run(20 * time.Second)
+	members := w.ordinary("1")
+	stray := members[0]
+	apart := w.Partition(w.ordinary("1", stray)...)
+	down := w.Kill(stray)
+	stray.Wipe()
+	stray.aim = Prefix("0")
+	down.Heal()
+	w.catch(t, "a place in the other section", func() bool { return stray.strayedFrom(Prefix("1")) })
+	apart.Heal()
+	w.Attack(attack.Silent, members[1:8]...)
+	w.Kill(members[8:10]...).Heal()
+	s.Send(1, 100)
+	if w.Await("the receipt", 2*Deadline, func() bool { return s.Pending() == 0 }); w.failed() {
+		t.Error(w.violation)
+	}
 }

@@ -78,7 +78,7 @@ func (d *drafter) draft(r *readiness) *successor.Proposal {
 	// Those who woke this node may know of a newcomer or a leaver that has yet to reach it.
 	needless := !d.renewals.Wanted() && d.atlas.Age(t.Key) < d.env.Net.Params.Renewal
 	hopeful := wanted || stragglers || needless || len(candidates) > len(p.Joins)
-	inTime := t.Phase != term.Sealed && d.env.Now.Sub(r.since) < prepareFor+d.env.LoadSlack()/2
+	inTime := t.Phase != term.Sealed && !d.renewals.Wanted() && d.env.Now.Sub(r.since) < prepareFor+d.env.LoadSlack()/2
 	if best.Kind != wish && hopeful && inTime {
 		return nil
 	}

@@ -213,8 +213,9 @@ func (h *Handover) drive() {
 }
 
 func (h *Handover) flushPrecopy(suspected quorum.Seats) {
-	t := h.term
-	_, t.Precopy.Hurried = h.sources.Merge.Yielded()
+	t, r := h.term, h.sources.Recovery
+	_, yielded := h.sources.Merge.Yielded()
+	t.Precopy.Hurried = yielded || r.Renewals.Wanted() || r.VoteCheck.Pending()
 	t.Precopy.Leader = t.Leader()
 	if ticked := t.Precopy.Flush(suspected); ticked && (t.Precopy.Holding() || t.Precopy.Copying()) {
 		t.Agreement.Extend(h.env.Now)

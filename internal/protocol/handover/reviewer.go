@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/health"
 	"github.com/lanternet/lanternet/internal/protocol/merge"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
 	"github.com/lanternet/lanternet/internal/protocol/successor"
@@ -73,7 +74,21 @@ func (r *reviewer) review(_ time.Time, value []byte) bool {
 			r.judged[hash] = sound
 		}
 	}
-	return sound && r.timely(&p) == nil && r.examineState(hash, &p)
+	return sound && r.timely(&p) == nil && !r.putsOffMerge(&p) && r.examineState(hash, &p)
+}
+
+// putsOffMerge reports whether a proposal leaves a sibling that has yielded waiting, though this member could absorb it
+// and the Readies show no honest member that cannot. Hostile leaders could otherwise renew one key after another.
+// Such a proposal waits until an honest leader has had a turn, and no longer, since the sibling must not stop this section.
+func (r *reviewer) putsOffMerge(p *successor.Proposal) bool {
+	step, ready := r.merge.Step()
+	if step != chain.Absorb || !ready || p.Kind == chain.Absorb {
+		return false
+	}
+	holds := func(ready peer.Ready) bool { return ready.Sibling == r.merge.Mirrored() }
+	lacking := slices.DeleteFunc(successor.MembersOf(r.term.Roster, p.Readies), holds)
+	witnesses := r.term.Roster.Witnesses()
+	return len(lacking) < witnesses && int(r.term.Round()) < witnesses
 }
 
 // timely makes the checks that depend on this node's clock and view.

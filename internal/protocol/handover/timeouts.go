@@ -63,7 +63,7 @@ func (o *timeouts) endFetching() {
 	}
 }
 
-// stopsMail reports whether mail waits for the handover: this key is sealed, or the sibling has yielded.
+// stopsMail reports whether mail waits for the handover: this key is sealed, or the handover is hurried.
 func (o *timeouts) stopsMail() bool { return o.term.Phase == term.Sealed || o.term.Precopy.Hurried }
 
 // margin is how much longer than usual the agreement waits at each step, for copying and for slow disks.

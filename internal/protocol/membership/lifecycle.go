@@ -198,6 +198,10 @@ func (m *Membership) takeSeat() {
 			m.atlas.Seal() // the key has been decided or is being closed, and the seal may be what it has forgotten
 		}
 	}
+	if r.VoteCheck.Pending() {
+		// Mail may be waiting for this member. So once the others have had time to answer, the chores ask for a new key.
+		m.env.Set(&m.chore, term.Tick(m.env)/4, m.tick)
+	}
 	m.repair.Fence.Announce()
 	m.Handover.Activate()
 	m.env.Log.Debug("activated", "key", t.Ref, "took", m.env.Now.Sub(t.Began))

@@ -69,7 +69,8 @@ const (
 
 // Precopy is one member's part under one key. A nil one does nothing, and holds nothing up.
 type Precopy struct {
-	// Hurried says that a sibling has yielded, so that its mail waits for this handover. Ticks are then shorter.
+	// Hurried says that mail may be waiting for this handover already: a sibling has yielded, or a member that has
+	// restarted cannot sign until the next key. Ticks are then shorter. The time that mail to be copied buys is not.
 	Hurried bool
 	// Leader is that of the agreement's present round.
 	Leader chain.Contact
