@@ -1,4 +1,4 @@
-# KN16. Eight open bugs have no expected failure that CI runs
+# KN16. Six open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -17,8 +17,6 @@ State: open.
 | [HT1](HT1.md) | Not tried. It has 8,000 simulated nodes, and when the hostile member leads differs from build to build. |
 | [EV1](EV1.md) | Not tried. Its cause is unknown, and the judge of its run allows the refusal. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
-| [SD2](SD2.md) | No seed is known to fail today, and an earlier script did not show it. |
 | [SD3](SD3.md) | No seed is known to fail today. |
-| [SD4](SD4.md) | Not tried. Its seeds draw other runs after each change, and have not been made scripts. |
 
 **Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.
