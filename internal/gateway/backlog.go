@@ -31,6 +31,7 @@ const (
 type line struct {
 	letters []client.Letter
 	pause   time.Duration // after the first has failed
+	spent   time.Duration // on the calls in which it has
 	due     time.Time
 	// withdraw ends the offer of the first letter. It is nil unless that is on offer.
 	withdraw context.CancelFunc
@@ -138,11 +139,11 @@ type offering struct {
 
 // offer posts each letter until it is taken, and only then its sender's next. One that fails holds up only its own
 // sender, who may be anyone. A failure may be slow, so letters that have failed get at most half of the workers.
-// A single worker tries none again until the others have had as much time as the last failure took.
+// A single worker tries no slow one again until the others have had as much time as the last failure took.
 func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.Letter) (taken bool, err error)) error {
 	lines := map[client.Identity]*line{}
-	var ready, failed []*line // in turn, and by when they are due; a line that is with a worker is in neither
-	var rested time.Time
+	var ready []*line // in turn; a line that is with a worker is neither ready nor failed
+	var failed retries
 	workers, busy, retrying := max(b.workers, 1), 0, 0
 	ended := make(chan offering, workers)
 	start := func(l *line) {
@@ -164,9 +165,10 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			turn = now
 		}
 		var o offering
-		var due <-chan time.Time
-		if len(failed) > 0 && busy < workers && retrying < max(workers/2, 1) {
-			due = time.After(max(time.Until(failed[0].due), time.Until(rested)))
+		var due <-chan struct{}
+		mayGo, alarm := failed.advance()
+		if mayGo && busy < workers && retrying < max(workers/2, 1) {
+			due = now
 		}
 		select {
 		case <-ctx.Done():
@@ -177,8 +179,10 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			ready = ready[1:]
 			continue
 		case <-due:
-			start(failed[0])
-			failed, retrying = failed[1:], retrying+1
+			start(failed.take())
+			retrying++
+			continue
+		case <-alarm:
 			continue
 		case o = <-ended:
 		case v := <-b.visits:
@@ -186,7 +190,8 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 				v.do(l)
 			}
 			close(v.done)
-			ready, failed = slices.DeleteFunc(ready, (*line).isEmpty), slices.DeleteFunc(failed, (*line).isEmpty)
+			ready = slices.DeleteFunc(ready, (*line).isEmpty)
+			failed.dropEmpty()
 			maps.DeleteFunc(lines, func(_ client.Identity, l *line) bool { return l.isEmpty() })
 			continue
 		case letter := <-b.arrived:
@@ -215,18 +220,16 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 		case o.err != nil:
 			return o.err
 		case !o.taken && !withdrawn:
-			next.pause = min(max(2*next.pause, firstPause), lastPause)
-			next.due = time.Now().Add(next.pause)
+			took := min(time.Since(o.began), lastPause) // it may have waited for a Retry-After
+			failed.add(next, took)
 			if workers == 1 {
-				rested = time.Now().Add(min(time.Since(o.began), lastPause)) // it may have waited for a Retry-After
+				failed.rest(took)
 			}
-			place, _ := slices.BinarySearchFunc(failed, next.due, func(l *line, due time.Time) int { return l.due.Compare(due) })
-			failed = slices.Insert(failed, place, next)
 		case len(next.letters) == 1:
 			delete(lines, next.letters[0].From)
 		default:
 			clear(next.letters[:1])
-			next.letters, next.pause, ready = next.letters[1:], 0, append(ready, next)
+			next.letters, next.pause, next.spent, ready = next.letters[1:], 0, 0, append(ready, next)
 		}
 	}
 }
