@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -15,6 +14,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // answeredAt demands that a Send have had a verified claim of its inbox's at a position.
@@ -106,6 +106,26 @@ func TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack(t *testing
 	w.answeredAt(third, s.at)
 }
 
+// One member of the source objects to each round for its word, sooner than the others can vote.
+func TestOneObjectorKeepsNoMailBehindAGap(t *testing.T) {
+	t.Parallel()
+	w, s := losingALetter(t)
+	objector := w.nodes[seats-1]
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		proposal, ok := m.(*peer.Propose)
+		if !ok || !proposal.Items[0].Position.AboutLoss(mail.Outbox) {
+			return true
+		}
+		if to == objector.Key {
+			w.send(to, from.Key, &peer.Decline{Round: proposal.Round, Objections: []peer.Objection{{Ground: peer.Unfit}}})
+		}
+		return from != objector && to != objector.Key
+	}
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.run(10 * time.Minute)
+	w.answeredAt(id, s.at)
+}
+
 func TestAFullWindowBehindAGapArrives(t *testing.T) {
 	t.Parallel()
 	w, s := losingALetter(t)
@@ -118,17 +138,6 @@ func TestAFullWindowBehindAGapArrives(t *testing.T) {
 		w.run(wait)
 		w.answeredAt(id, s.at)
 	}
-}
-
-func TestAnOutboxInDoubtPassesAGap(t *testing.T) {
-	t.Parallel()
-	w, s := losingALetter(t)
-	for _, n := range w.nodes[:seats] {
-		core.Suspect(n.machine, s.stream)
-	}
-	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
-	w.run(5 * time.Minute)
-	knownbug.Expect(t, "RB9", "has no receipt", knownbug.If(w.outcome(id) != nil, "the letter has no receipt"))
 }
 
 // The sender was away when the receipt came, and asks for it once that has expired.
@@ -385,7 +394,7 @@ func TestLiarsHaveNoStreamGivenUp(t *testing.T) {
 	for _, n := range near {
 		core.Suspect(n.machine, s.stream)
 	}
-	if votes := w.votesAmong(near, released(1)); votes > 0 {
-		t.Errorf("%d members vouch for a receipt that may be forged", votes)
+	if votes := w.votesAmong(near, released(2)); votes > 0 {
+		t.Errorf("%d members that are in doubt vouch for a receipt that they have not had", votes)
 	}
 }

@@ -36,12 +36,19 @@ func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail
 	}
 }
 
-// SignAgain runs the round for a Recertify, and answers that if it is won.
-func (d *Member) SignAgain(m *peer.Recertify, request *round.Request) {
+// SignAgain runs the rounds for a Recertify, and answers that if all are won. Each one's attestation is the evidence
+// for the next.
+func (d *Member) SignAgain(m *peer.Recertify, request *round.Request, next ...*round.Request) {
 	asker := d.VetContact(m.From, m.Signed)
 	d.recertifying++
 	request.Done = func(a *mail.Attestation, err error) {
-		if d.recertifying--; err == nil {
+		d.recertifying--
+		switch {
+		case err != nil:
+		case len(next) > 0:
+			next[0].Evidence = a
+			d.SignAgain(m, next[0], next[1:]...)
+		default:
 			d.Env.Send(asker, &peer.Recertified{Attestation: *a})
 		}
 	}

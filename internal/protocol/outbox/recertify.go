@@ -6,6 +6,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/round"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -49,9 +50,15 @@ func (o *Outbox) Recertify(to address.Address, m *peer.Recertify) {
 	if e.Forked && m.Position.Number > e.Certain().Number {
 		m.Position = e.Certain() // the rest will never be signed again
 	}
-	_, released := m.Position.Released() // which the round judges
-	if !released && (m.Position.Number == 0 || !o.Ledger.Holds(e, m.Position)) {
-		return
+	request := round.Request{
+		Stream: m.Stream, After: m.Position.Number, Position: m.Position, Exact: true, Everyone: true, Takeover: true,
 	}
-	o.SignAgain(m, &round.Request{Stream: m.Stream, After: m.Position.Number, Position: m.Position, Exact: true, Everyone: true, Takeover: true})
+	switch _, released := m.Position.Released(); { // which the round judges
+	case released && e.Doubt != stream.Sure:
+		witnesses := request // those that remember the receipt may be no quorum
+		witnesses.Witness = true
+		o.SignAgain(m, &witnesses, &request)
+	case released, m.Position.Number > 0 && o.Ledger.Holds(e, m.Position):
+		o.SignAgain(m, &request)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
-	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -18,10 +17,9 @@ func (r *Rounds) considerLoss(key chain.Trusted, item *peer.Item) (o peer.Object
 		return o, true
 	}
 	if item.Box == mail.Outbox {
-		e := r.ledger.Get(item.Box, item.Stream)
 		number, released := item.Position.Released()
-		sure := e.Doubt == stream.Sure && !e.Unverified // or the receipt may be forged
-		return o, !released || !sure || e.Released.Number < number
+		known := number <= r.ledger.Get(item.Box, item.Stream).Receipted()
+		return o, !released || !known && !r.witnessed(key, item)
 	}
 	if !item.Full || !item.FromFarEnd() || !r.bearsOutLoss(key, item) {
 		return o, true
@@ -31,6 +29,20 @@ func (r *Rounds) considerLoss(key chain.Trusted, item *peer.Item) (o peer.Object
 		o.Ground = peer.Unproved
 	}
 	return o, verdict != nil
+}
+
+// witnessed reports whether an item shows that over a third of the section have signed its claim. One of those is
+// honest.
+func (r *Rounds) witnessed(key chain.Trusted, item *peer.Item) bool {
+	word := item.Certificate
+	if word == nil || word.Claim != item.Claim() {
+		return false
+	}
+	err := word.CheckWitnessed(r.env.Net, key)
+	if err != nil {
+		r.env.Reject("proposal", err)
+	}
+	return err == nil
 }
 
 // bearsOutLoss reports whether an inbox has lost its last mail, if the source's word in an item is genuine.
@@ -47,7 +59,11 @@ func (r *Rounds) bearsOutLoss(key chain.Trusted, item *peer.Item) bool {
 // lossItem is itemFor for such a claim.
 func (r *Rounds) lossItem(request *Request) (item peer.Item, err error) {
 	item.Box, item.Stream, item.Position = request.Box, request.Stream, request.Position
-	item.Attestation, item.Full = request.Evidence, request.Box == mail.Inbox
+	if request.Box == mail.Inbox {
+		item.Attestation, item.Full = request.Evidence, true
+	} else {
+		item.Certificate = request.Evidence
+	}
 	if _, objects := r.considerLoss(r.atlas.Own().Trusted, &item); objects {
 		return item, mail.ErrUnavailable
 	}

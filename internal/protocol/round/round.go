@@ -58,7 +58,8 @@ type Request struct {
 	Probe bool
 	// Exact says that an outbox's later position will not do.
 	Exact bool
-	// Evidence is the outbox's attestation of Position, for an inbox.
+	// Evidence is the outbox's attestation of Position, for an inbox. For an outbox's word that mail has had its
+	// receipt, it is the same claim as witnesses have signed it.
 	Evidence *mail.Attestation
 	Proof    *chain.Proof // of Evidence's key, if the members will lack it too
 	// Certificate is an outbox's own, for Position. The members are to keep it, and to say that they do.
@@ -493,7 +494,8 @@ func (r *Rounds) Decline(from quorum.PublicKey, m *peer.Decline) {
 func (r *Rounds) refuted(round *round, objections []peer.Objection) (refuted bool) {
 	for _, o := range objections {
 		item := &round.items[o.Item]
-		if item.Box != mail.Outbox || item.Stranded() || item.ByDestination {
+		ownMail := !item.Stranded() && !item.ByDestination && !item.Position.Closing()
+		if item.Box != mail.Outbox || !ownMail {
 			continue
 		}
 		e, pair := r.ledger.Get(mail.Outbox, item.Stream), o.Rivals

@@ -62,6 +62,7 @@ func (l *Ledger) Wants(e *Entry, a *mail.Attestation) bool {
 func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Position) error {
 	if receipted.Number > e.Released.Number {
 		l.release(slot, e, receipted)
+		e.receipted = receipted.Number
 		if !e.Top.Covers(u.Top) && l.Signatures.TopSigned(u.Stream, u.Top) {
 			e.Top = u.Top
 		}

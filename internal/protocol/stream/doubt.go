@@ -1,6 +1,9 @@
 package stream
 
-import "github.com/lanternet/lanternet/mail"
+import (
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
+)
 
 // Doubt says whether an outbox may be out of step with its inbox. Receipts under a key that has expired cannot be
 // told from forged ones, so a section may lack a true one, or hold a false one. It then cannot know which message has
@@ -31,6 +34,23 @@ func (d Doubt) Join(other Doubt) Doubt {
 // Guarantees reports whether an outbox knows that no rival of its message with some number has been certified.
 func (s *Summary) Guarantees(number uint64) bool {
 	return s.Doubt == Sure || s.Released.Number < number && number <= s.Certified.Number
+}
+
+// Receipted returns the number up to which this member knows that an outbox's messages have had a true receipt.
+// A root keeps a receipt that may be forged only with messages behind it, which only a fork or a true receipt removes.
+func (e *Entry) Receipted() uint64 {
+	bare := e.Held() == 0 && !e.Forked
+	if !e.Unverified && (e.Doubt == Sure || bare) {
+		return e.Released.Number
+	}
+	return min(e.receipted, e.Released.Number)
+}
+
+// codeReceipted ends the encoding of an outbox's entry. It adds nothing unless the outbox is in doubt.
+func (e *Entry) codeReceipted(c *wire.Coder) {
+	if c.Reading() && c.Remaining() > 0 || !c.Reading() && e.Doubt != Sure {
+		c.Uint(&e.receipted)
+	}
 }
 
 // Suspect puts a stream's outbox in doubt.

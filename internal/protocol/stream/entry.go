@@ -142,6 +142,8 @@ type Entry struct {
 	commit  uint64 // the last before it was written, so it has changed if there has been none since
 	pinned  uint64 // some tree may name its bodies up to this number
 	trimmed uint64 // no hash is left of the messages up to this number
+
+	receipted uint64 // as Receipted was before the last change, or the number of a receipt that it brought
 }
 
 // Code implements the canonical encoding. The summary comes first, with its
@@ -154,7 +156,11 @@ func (e *Entry) Code(c *wire.Coder) {
 	c.Uint(&e.commit)
 	c.Uint(&e.pinned)
 	c.Uint(&e.trimmed)
-	e.Cursors.codeLast(c)
+	if e.Box == mail.Inbox {
+		e.Cursors.codeLast(c)
+	} else {
+		e.codeReceipted(c)
+	}
 }
 
 // Overhead is about how much of the disk a box takes apart from the bodies that it holds: its

@@ -144,6 +144,9 @@ func (v *Versions) pins(e *Entry, number uint64) bool { return v.retaining || nu
 // edit returns a copy of an entry to change. All that it held at the last commit is pinned.
 func (v *Versions) edit(e *Entry) *Entry {
 	next := *e
+	if e.Box == mail.Outbox {
+		next.receipted = e.Receipted()
+	}
 	if next.commit != v.commits {
 		next.commit, next.pinned = v.commits, max(e.pinned, e.Head.Number)
 	}
