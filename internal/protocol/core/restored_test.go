@@ -141,6 +141,47 @@ func TestSourcesRefillASectionThatWasRestoredWhole(t *testing.T) {
 	}
 }
 
+// The source's pages are lost for two minutes.
+func TestNoDrainIsCompleteBeforeTheLostMailIsBack(t *testing.T) {
+	t.Parallel()
+	for _, meanwhile := range []string{"Nothing", "AllRestart", "AllAreRestoredAgain", "NoPageEverComes"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			w.run(time.Minute)
+			last := w.restoreLast(func() {
+				w.must("a letter", w.sendOnce(0))
+				w.run(w.Params.Skew + 2*time.Minute)
+			})
+			expect := func(want int, complete bool) {
+				t.Helper()
+				letters, end := w.drainToEnd(last[0])
+				if counts := end != nil && end.Serving == w.status(last[0]).Ref; letters != want || counts != complete {
+					t.Fatalf("a drain has %d letters, and is complete: %v", letters, counts)
+				}
+			}
+			w.pass = losing[*peer.Retained]
+			w.run(5 * time.Second)
+			expect(0, false)
+			switch meanwhile {
+			case "AllRestart":
+				w.startAll(last)
+			case "AllAreRestoredAgain":
+				w.restoreLast(func() {})
+			}
+			w.run(time.Minute)
+			expect(0, false)
+			if meanwhile == "NoPageEverComes" {
+				w.run(10 * time.Minute)
+				expect(0, true) // see journal/bugs/KN7.md
+			}
+			w.pass = nil
+			w.run(time.Minute)
+			expect(1, true)
+		})
+	}
+}
+
 // Each case has a long stream between two short ones, in one source's log.
 func TestALongStreamIsRefilledAndHoldsUpNoOther(t *testing.T) {
 	t.Parallel()

@@ -43,6 +43,8 @@ type Parts struct {
 // Member is a node as its outbox, inbox and mailbox see it. The three share one Member.
 type Member struct {
 	Parts
+	// Refilling says that the inbox is fetching mail that a restore has lost, so the mailbox completes no drain.
+	Refilling bool
 
 	servedAs     quorum.Hash // the last key under which the node has served
 	servedSince  time.Time

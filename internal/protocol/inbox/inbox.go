@@ -46,6 +46,7 @@ func New(member *delivery.Member) *Inbox {
 		gaps: map[mail.Stream]*gap{}, extending: map[mail.Stream]func(){},
 	}
 	in.Refill = &Refill{Member: member, runs: refillRuns{Member: member, reclaim: in.reclaim}}
+	in.Refill.resume()
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
 	return in
 }

@@ -9,8 +9,10 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -24,6 +26,9 @@ const (
 	refillWait = 4 * delivery.ReclaimFor
 	// maxUncertified streams may be left without a certificate before a pass is given up.
 	maxUncertified = 1024
+	// Drains wait for a refill for at most drainsWait. Readers hold some new mail until a drain is complete, and one
+	// dead section or one liar anywhere keeps a refill going for hours.
+	drainsWait = 10 * time.Minute
 )
 
 // Refill fetches the mail that a restored section has lost from its sources, which retain it for a while.
@@ -35,12 +40,26 @@ type Refill struct {
 	*delivery.Member
 	runs refillRuns
 
-	from    uint64 // the cursor from which mail may have been lost
-	until   time.Time
+	started bool // in this run
+	task    refillTask
 	timer   env.Timer
 	queued  []*refillSource // for their next page
 	asked   []*refillSource // for a page, or for its certificates
 	resting []*refillSource // between two passes
+}
+
+// refillTask is saved until the refill ends. After a restart nothing else would show the restore.
+type refillTask struct {
+	from  uint64 // the cursor from which mail may have been lost
+	began time.Time
+}
+
+var refillKey = kv.Key(kv.Self, []byte("refill"))
+
+// Code implements the canonical encoding.
+func (t *refillTask) Code(c *wire.Coder) {
+	c.Uint(&t.from)
+	c.Time(&t.began)
 }
 
 // refillSource is a section, and the pass over one of its logs.
@@ -58,20 +77,35 @@ type refillSource struct {
 
 // Start begins, once in a run, at a node whose disk has been restored to some time.
 func (f *Refill) Start(restoredTo time.Time) {
-	if !f.until.IsZero() {
+	if f.started {
 		return
 	}
-	f.queued = []*refillSource{{}}
-	f.from = stream.CursorAt(restoredTo.Add(-f.Env.Net.Params.Skew - time.Minute))
-	f.until = f.Env.Now.Add(f.RetainedFor())
-	f.step()
+	from := stream.CursorAt(restoredTo.Add(-f.Env.Net.Params.Skew - time.Minute))
+	if f.timer.Running() {
+		from = min(from, f.task.from) // the disk is from the middle of an earlier refill
+	}
+	f.started = true
+	f.Env.Store.Put(refillKey, wire.Encode(&refillTask{from, chain.Millis(f.Env.Now)}))
+	f.resume()
+}
+
+// resume takes up the saved task from its beginning, if there is one.
+func (f *Refill) resume() {
+	if saved := kv.Load(f.Env.Store, refillKey, &f.task); saved {
+		f.queued, f.asked, f.resting = []*refillSource{{}}, nil, nil
+		f.step()
+	}
 }
 
 // step repeats what has had no answer, and acts on the deadlines.
 func (f *Refill) step() {
-	if f.Env.Now.After(f.until) || len(f.queued)+len(f.asked)+len(f.resting)+len(f.runs.order) == 0 {
+	age := f.Env.Now.Sub(f.task.began).Abs()
+	over := age > f.RetainedFor() || len(f.queued)+len(f.asked)+len(f.resting)+len(f.runs.order) == 0
+	f.Refilling = !over && age < drainsWait
+	if over {
 		f.queued, f.asked, f.resting = nil, nil, nil
 		f.runs.dropAll()
+		f.Env.Store.Delete(refillKey)
 		return
 	}
 	f.Env.Set(&f.timer, refillStep, f.step)
@@ -139,7 +173,7 @@ func (f *Refill) located(s *refillSource) {
 	members, _ := f.Trust.Members(s.prefix.First())
 	if member, ok := f.Env.Pick(members); ok {
 		s.member, s.uncertified = member, map[mail.Stream]bool{}
-		s.ask = peer.AskRetained{From: f.from, Before: math.MaxUint64}
+		s.ask = peer.AskRetained{From: f.task.from, Before: math.MaxUint64}
 		f.askPage(s, refillStep)
 	}
 }

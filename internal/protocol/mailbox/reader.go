@@ -57,7 +57,7 @@ type reader struct {
 	host     quota.Host
 	device   mail.Device
 	salvage  bool      // it takes what the node holds, without attestations
-	serving  chain.Ref // the node's key before the listing began, unless a handover had paused it
+	serving  chain.Ref // the node's key before the listing began, unless it was paused or refilling
 	listing  stream.Listing
 	seen     call.Seen // in order, until the listing is done
 	boxes    map[stream.Slot]*unread
@@ -106,7 +106,7 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 		mb.expel(others[0], fmt.Errorf("%w: newer readers of the mailbox have taken this one's place", mail.ErrUnavailable))
 	}
 	r := &reader{id: id, host: mb.Env.Cause.Host, device: request.Device, salvage: request.Salvage, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
-	if own, serving := mb.Atlas.Serving(); serving {
+	if own, serving := mb.Atlas.Serving(); serving && !mb.Refilling {
 		r.serving = own.Ref
 	}
 	r.seen = slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
