@@ -73,7 +73,7 @@ func floodMutants() []mutant {
 		inPackage("protocol/stream", "NeverFinished"), "finished: true",
 	}, {
 		"disks: a sweep takes a loose body that a tree names", "internal/protocol/stream/version.go",
-		"\t\t\tif named() {", "\t\t\tif false {",
+		"v.filling[slot] || named()", "v.filling[slot]",
 		inPackage("protocol/stream", "OutliveTheirRelease"), "committed bodies should stay",
 	}, {
 		"disks: a clean stop leaves the log as the only copy", "internal/daemon/store/store.go",

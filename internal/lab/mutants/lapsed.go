@@ -134,7 +134,7 @@ func lapsedMutants() []mutant {
 		machines("TestAnEvictedMemberHandsBackAccepted"), "is not delivered",
 	}, {
 		"reclaim: certifying again only what has had its receipt", "internal/protocol/outbox/recertify.go",
-		"m.Position.Number == 0 || ", "m.Position.Number == 0 || m.Position.Number > e.Released.Number || ",
+		"m.Position.Number > 0 && ", "m.Position.Number > 0 && m.Position.Number <= e.Released.Number && ",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is member",
 	}, {
 		"reclaim: a founding reserve offers its mail", "internal/protocol/handoff/giver.go",
