@@ -12,12 +12,7 @@ import (
 // The holder is cut off, and the others see just what they would after a power cut beside one dead member.
 func TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	r := restoringIn(restoringNetwork(t, 1, 7), 4, 1)
-	r.snapshot()
-	r.receiptWithoutTheAbsent()
-	r.cut = r.holders
-	r.comeBack(true)
-	r.run(5 * time.Second)
+	r := restoredUnseen(t)
 	count := r.emptyMailbox()
 	wrong := knownbug.If(count >= 5, "%d members of 7 say that the mailbox is empty, which completes a drain", count)
 	knownbug.Expect(t, "KN7", "completes a drain", wrong)

@@ -161,16 +161,27 @@ func TestARestartWaitsIfItAndTheDeadAreOverAThird(t *testing.T) {
 	}
 }
 
+// restoredUnseen restores four of seven from snapshots that are later than any counter that their neighbours keep.
+func restoredUnseen(t *testing.T) *restoring {
+	r := restoringIn(restoringNetwork(t, 1, 7), 4, 1)
+	r.snapshot()
+	pass := r.pass
+	r.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		return !is[*peer.Deposit](m) && pass(from, to, m)
+	}
+	r.receiptWithoutTheAbsent()
+	r.pass = pass
+	r.cut = r.holders
+	r.comeBack(true)
+	r.run(5 * time.Second)
+	return r
+}
+
 // The holder is cut off, and the others see just what they would after a power cut beside one dead member.
 // That is a limit: see docs/limits.md. The mail comes back with the holder.
 func TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut(t *testing.T) {
 	t.Parallel()
-	r := restoringIn(restoringNetwork(t, 1, 7), 4, 1)
-	r.snapshot()
-	r.receiptWithoutTheAbsent()
-	r.cut = r.holders
-	r.comeBack(true)
-	r.run(5 * time.Second)
+	r := restoredUnseen(t)
 	if count := r.emptyMailbox(); count < 5 {
 		t.Errorf("only %d members of 7 have gone on, so a power cut beside one dead member would stop the section", count)
 	}
