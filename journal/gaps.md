@@ -36,7 +36,7 @@ Other clients' later mail had been read meanwhile, and clocks 28 s apart made up
 
 ## What is left
 
-- An outbox in doubt signs nothing about its receipts, so its stream still waits at a gap ([RB9](bugs/RB9.md)). Its mail is kept.
+- An outbox in doubt signs only for receipts that over a third remember, so its stream can still wait at a gap ([RB9](bugs/RB9.md)). Its mail is kept.
 - A file that a gap divides is whole if the gap is filled before the reader comes. Otherwise it comes marked as incomplete, and [again, whole](bugs/LO64.md), if the gap is filled. Its start stays in the mailbox until then, or until it is discarded.
 - A reader that has lost its state cannot mark late mail, and may be given a repeat.
 - If both sections have lost the mail, nobody but its sender knows of the gap. After a refounding, drains say that mail may be missing.

@@ -17,6 +17,7 @@ Those that were not built were weighed on paper.
 | Does a restart wait for a neighbour before it serves? | Only if a member is missing | With all there, it has all that a restore within one key would leave. Any power cut beside a dead neighbour would stop the mail. |
 | May an expired key be renewed unchecked? | Yes | We first had it wait too, and a dozen tests of revivals failed. That link counts only by the operators' word. |
 | Where do sources keep the bodies? | In a log by time, for two renewal intervals and a 128th of `disk` | To leave them in the outbox saves a write, but every handover, trim and repair would have to know of them. |
+| Do drains wait for the return? | For up to ten minutes | Readers hold some new mail until a drain is complete. Without a bound, one dead section or one liar anywhere would hold that up for two hours. |
 | Who starts the return? | Each restored member asks one member of every other section | A source would have to ask again about every stream, which doubles the cost of those with one message. |
 
 A source signs again only for a stream's last 256 messages. So the asker reads the log latest first, gets a certificate for each stream's end, and knows the rest by its hashes.
@@ -31,7 +32,7 @@ To keep uncertified mail on the disk would need a limit, which a longer file wou
 
 ## What is left
 
-A member that restarts while it fetches mail does not go on, since its keepers have newer counters by then. Acknowledgements are not retained, so a reader with no state gets the returned mail again. The rest is in [KN7](bugs/KN7.md).
+Acknowledgements are not retained, so a reader with no state gets the returned mail again. The rest is in [KN7](bugs/KN7.md).
 
 Three tests had changed with this decision. That a section which restarts beside dead neighbours makes keys is checked again, as an expected failure of [HG74](bugs/HG74.md). Dead nodes no longer answer in the turmoil fuzzer and the tests of hearsay, whose members now get the order that their status asks for.
 `TestAFewMembersThatAllRestart…` has no neighbour, and lost no check: its network's first key had a new birth, so an ordinary renewal fell within the test.
