@@ -128,6 +128,16 @@ func (s *Stream) Abandoned() bool { return s.abandoned }
 // Refusal returns why more than a third of the section refuses the next message, if it does.
 func (s *Stream) Refusal() error { return s.first().refusal }
 
+// FirmRefusal returns the Refusal, unless it only shows that members lag. The stream keeps to the window that follows
+// its latest receipt, so members that find that window full have yet to hear of the receipt.
+func (s *Stream) FirmRefusal() error {
+	first := s.first()
+	if errors.Is(first.refusal, mail.ErrWindowFull) && first.delivered.Number > 0 {
+		return nil
+	}
+	return first.refusal
+}
+
 // Trouble returns the latest reason why the next message is not accepted, on one node's word.
 func (s *Stream) Trouble() error { return s.first().trouble }
 
