@@ -131,7 +131,15 @@ func (in Close) apply(m *Machine) {
 }
 
 func (in Connect) apply(m *Machine) {
-	t := in.Task
+	if !m.section.known() {
+		m.connect(in.Task)
+		return
+	}
+	// A survey finds a member that answers far sooner than a refresh, which gives each silent one its time.
+	m.section.awaitSurvey(&in.Task.scope, func(error) { m.connect(in.Task) })
+}
+
+func (m *Machine) connect(t *Task) {
 	m.section.refresh(&t.scope, func(err error) {
 		if err != nil {
 			m.finish(t, err)

@@ -83,9 +83,27 @@ func (s *section) open(m *Machine, config *Config) error {
 		if err := wire.Decode(r.Value, &census); err != nil {
 			return err
 		}
-		s.adopt(&census, moves)
+		if key, ok := s.keyOf(&census); ok && (s.key.Key == nil || s.key.Ref == key.Ref) {
+			s.adoptUnder(key, &census, moves)
+		}
 	}
 	return nil
+}
+
+// keyOf returns the section's newest key that has a census. A receipt brings later keys without theirs, so the saved
+// census may be an ancestor's. Its members are then the only way to the section but for the anchors.
+func (s *section) keyOf(census *chain.Census) (chain.Trusted, bool) {
+	t, hash := &s.m.trust, census.Hash(s.m.network)
+	key := t.head()
+	for key.Census != hash {
+		parents, _ := t.verifier.Parents(key.Key)
+		i := slices.IndexFunc(parents, func(parent chain.Trusted) bool { return parent.Prefix.Contains(t.home) })
+		if i < 0 {
+			return chain.Trusted{}, false
+		}
+		key = parents[i]
+	}
+	return key, true
 }
 
 // meetAnchors takes the anchors of the latest revision, in a random order.
@@ -101,12 +119,16 @@ func (s *section) meetAnchors() {
 
 // adopt takes a census if it is that of the newest trusted key of the client's section, and the moves that came with it.
 func (s *section) adopt(census *chain.Census, moves chain.Moves) {
-	head := s.m.trust.head()
-	news := s.key.Key == nil || s.key.Ref != head.Ref // a key that replaces a rival may have a lower generation
-	if census == nil || !news && (!s.current() || len(moves)+len(s.moves) == 0) {
+	s.adoptUnder(s.m.trust.head(), census, moves)
+}
+
+// adoptUnder is adopt for any trusted key of the section.
+func (s *section) adoptUnder(key chain.Trusted, census *chain.Census, moves chain.Moves) {
+	news := s.key.Key == nil || s.key.Ref != key.Ref // a key that replaces a rival may have a lower generation
+	if census == nil || !news && len(moves)+len(s.moves) == 0 {
 		return
 	}
-	if !slices.Equal(census.Roster(), head.Roster) || census.Hash(s.m.network) != head.Census {
+	if !slices.Equal(census.Roster(), key.Roster) || census.Hash(s.m.network) != key.Census {
 		return
 	}
 	// A move stands against a node that does not repeat it only while its member answers, since it may have been a replay.
@@ -125,7 +147,7 @@ func (s *section) adopt(census *chain.Census, moves chain.Moves) {
 			members = append(members, m)
 		}
 	}
-	s.key, s.census, s.members = head, census, members
+	s.key, s.census, s.members = key, census, members
 	if news {
 		s.m.save(s.m.home, []byte{tableCensus}, wire.Encode(census))
 	}
@@ -188,13 +210,9 @@ func (s *section) whenReady(sc *scope, then func(error)) {
 			then(err)
 			return
 		}
-		if len(s.unready) == 0 {
-			s.surveyEnds = s.m.now.Add(surveyTime)
-		}
-		s.unready = append(s.unready, waiter{scope: sc, then: then})
-		s.survey()
+		s.awaitSurvey(sc, then)
 	}
-	if s.key.Key == nil || !s.m.trust.live(s.key) {
+	if !s.known() {
 		s.refresh(sc, measure)
 		return
 	}
@@ -202,6 +220,18 @@ func (s *section) whenReady(sc *scope, then func(error)) {
 		s.refreshUnless(refreshGap)
 	}
 	measure(nil)
+}
+
+// known reports whether the census is that of a live key.
+func (s *section) known() bool { return s.key.Key != nil && s.m.trust.live(s.key) }
+
+// awaitSurvey goes on once some member has answered, or none will.
+func (s *section) awaitSurvey(sc *scope, then func(error)) {
+	if len(s.unready) == 0 {
+		s.surveyEnds = s.m.now.Add(surveyTime)
+	}
+	s.unready = append(s.unready, waiter{scope: sc, then: then})
+	s.survey()
 }
 
 // measured lets those who wait for a first answer go on, if they should.
