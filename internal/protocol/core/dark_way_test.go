@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,5 +46,30 @@ func TestADarkSectionOnOneOfTwoWaysDelaysNoMailPastTheDeadline(t *testing.T) {
 	id := w.call(w.nodes[6*seats+1], call.Send{Messages: s.write(1, 1)})
 	if w.run(30 * time.Second); w.outcome(id) != nil {
 		t.Errorf("after 30 s: %v", w.outcome(id))
+	}
+}
+
+// With no anchor and one way, no section takes a branch from an expired key. So each must keep the other's key live.
+func TestHealthySectionsKeepEachOthersKeysBesideADarkOneWithNoAnchor(t *testing.T) {
+	t.Parallel()
+	renewals := map[time.Duration]time.Duration{48 * time.Second: 8 * time.Second, time.Minute: 2 * time.Second}
+	for lifetime, renewal := range renewals {
+		for dark := 1; dark <= 2; dark++ {
+			t.Run(fmt.Sprint(lifetime, "/", dark), func(t *testing.T) {
+				t.Parallel()
+				w := newAlteredNetwork(t, 2, func(c *genesis.Config) {
+					c.Params.Lifetime, c.Params.Renewal, c.Params.Grace = lifetime, renewal, 4*time.Second
+					c.Params.Skew = time.Second
+					c.Nodes[0].Anchor, c.Nodes[dark*seats].Anchor = false, true
+				})
+				w.must("the first letter", w.sendOnce(0))
+				stop(w.nodes[dark*seats:][:seats])
+				w.run(3 * lifetime)
+				s := w.writer(1)
+				id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+				w.run(30 * time.Second)
+				w.must("the second letter", w.outcome(id))
+			})
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -23,6 +24,7 @@ func TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore(t *testing.T) {
 			t.Fatalf("%s has taken the key on one section's word", n.Endpoint)
 		}
 	}
+	knownbug.Expect(t, "HG57", "no answer", w.outcome(id))
 	w.pass = nil
 	if w.run(30 * time.Second); w.outcome(id) != nil {
 		t.Errorf("with the anchor back: %v", w.outcome(id))

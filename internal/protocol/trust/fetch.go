@@ -79,10 +79,9 @@ type fetch struct {
 	delegates int
 	// contested says that the answer was a rival of an expired head, so that only the anchors can help.
 	contested bool
-	// unseconded is the last key for which a second trail has been sought, and seconding says that this was in the
-	// present attempt.
+	// unseconded is the last key for which a second trail has been sought, and seconded has those of the present attempt.
 	unseconded chain.Ref
-	seconding  bool
+	seconded   []chain.Ref
 	attempt    int
 	unheard    int       // attempts in a row that brought no answer to believe
 	began      time.Time // the last attempt
@@ -271,7 +270,7 @@ func (fr *fetcher) attempt(f *fetch) {
 	f.asking = f.wants[fr.env.Rand.IntN(len(f.wants))]
 	f.beyond = fr.atlas.Head(f.asking.place).Ref
 	f.scope, f.source, f.heard = f.asking.scope, fr.sources.pick(f), false
-	f.began, f.pages, f.prompted, f.contested, f.seconding = fr.env.Now, 0, nil, false, false
+	f.began, f.pages, f.prompted, f.contested, f.seconded = fr.env.Now, 0, nil, false, nil
 	fr.enlist(f)
 	f.brief = (f.attempt == 0 || f.delegated) && f.source != nil && fr.inRoster(f.source.Key) && !fr.follows(f.scope)
 	if _, unproved := fr.atlas.Pending(f.asking.place); unproved || !fr.atlas.TrustsTable() {

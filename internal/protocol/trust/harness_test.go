@@ -24,12 +24,16 @@ type member struct {
 	trust *trust.Trust
 }
 
+func newMember(n atlastest.Node) member {
+	hops, moves := relay.New(n.Env, n.Atlas, leader.New(n.Env, n.Atlas)), directory.Open(n.Env, n.Atlas, nil)
+	return member{n, trust.New(n.Env, n.Atlas, hops, moves, nil)}
+}
+
 // siblings returns the members of the two sections of a network. The first of ours is the one anchor.
 func siblings(t *testing.T) (ours, theirs []member) {
 	var all []member
 	for _, n := range atlastest.Nodes(t, 1, seats) {
-		hops, moves := relay.New(n.Env, n.Atlas, leader.New(n.Env, n.Atlas)), directory.Open(n.Env, n.Atlas, nil)
-		all = append(all, member{n, trust.New(n.Env, n.Atlas, hops, moves, nil)})
+		all = append(all, newMember(n))
 	}
 	return all[:seats], all[seats:]
 }

@@ -18,8 +18,10 @@ const (
 	// turnsPerRenewal turns of refreshBatch entries renew three times the target's table in the time that they have.
 	turnsPerRenewal = 120
 	refreshBatch    = chain.MaxTableEntries / 2
-	// leastTurn leaves a turn the time for its polls and its certificate, however short a network's keys live.
-	leastTurn = 10 * time.Second
+	// leastTurn leaves a turn the time for its polls and its certificate. If keys live for only minutes, turns overlap
+	// instead, so that an entry still meets several between falling due and expiring.
+	leastTurn             = 10 * time.Second
+	leastTurnsPerLifetime = 24
 	// A turn reads a part of the table with about 2^refreshBits entries, which takes a few milliseconds.
 	refreshBits = 10
 )
@@ -40,7 +42,8 @@ func (r *refresher) plan() {
 	if !serving || r.timer.Running() {
 		return
 	}
-	turn := max(r.env.Net.Params.Renewal/turnsPerRenewal, leastTurn)
+	params := &r.env.Net.Params
+	turn := min(max(params.Renewal/turnsPerRenewal, leastTurn), params.Lifetime/leastTurnsPerLifetime)
 	cycle := turn * time.Duration(len(own.Roster))
 	// By its key's birth and not by the hour, so that the sections do not all poll at once.
 	start := own.Birth.Add(turn * time.Duration(1+(own.Roster.Seat(r.env.Self.Key)+int(own.Ref.ID[0]))%len(own.Roster)))
@@ -54,7 +57,8 @@ func (r *refresher) plan() {
 // due reports whether an entry will soon expire, or soon be too many links behind its section.
 func (r *refresher) due(e chain.TableEntry, head chain.Trusted) bool {
 	params := &r.env.Net.Params
-	return r.env.Now.Sub(e.Birth) > max(params.Lifetime-2*params.Renewal, params.Lifetime/2) || head.Generation > e.Generation+table.MaxLinks/2
+	margin := min(max(2*params.Renewal, params.Lifetime/3), params.Lifetime/2)
+	return r.env.Now.Sub(e.Birth) > params.Lifetime-margin || head.Generation > e.Generation+table.MaxLinks/2
 }
 
 // refresh polls the sections whose entries are due, unless mail has just brought their keys, and then has those

@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"slices"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
@@ -8,12 +10,13 @@ import (
 // A key that follows from an expired one needs two trails that share no section. The first comes
 // with the links. For the second the node asks a neighbour of that key's section, which is reached by another way.
 
-// seekSecond does so once in each attempt of a fetch.
+// seekSecond does so once for each key in each attempt of a fetch. Every member that is asked may answer, and each
+// answer that is not enough leads here again.
 func (fr *fetcher) seekSecond(f *fetch, key chain.Ref) {
-	if f.seconding && f.unseconded == key {
+	if slices.Contains(f.seconded, key) {
 		return
 	}
-	f.seconding, f.unseconded = true, key
+	f.seconded, f.unseconded = append(f.seconded, key), key
 	fr.relay.Send(chain.SecondWay(fr.atlas.Home(), key.Prefix), &peer.AskSecond{For: key}, fr.widening(f.attempt), func(answer *peer.Answer) {
 		m, ok := peer.DecodeAs[*peer.Vouched](answer.Body)
 		if !ok || fr.fetches[f.head] != f {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas/atlastest"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/quorum"
@@ -205,5 +206,18 @@ func TestEachMemberHasARankOfItsOwn(t *testing.T) {
 		if !slices.Equal(ranks, []int{0, 1, 2, 3, 4, 5, 6, seats}) {
 			t.Errorf("the members, and then a stranger, rank %v", ranks)
 		}
+	}
+}
+
+// Several members answer each question. If an answer about one key led to a question about it, and news of another came
+// between, the questions would multiply without end.
+func TestAnAttemptSeeksOneSecondTrailForEachKey(t *testing.T) {
+	n := atlastest.Nodes(t, 2, seats)
+	asker, far := newMember(n[1]), n[3*seats].Atlas.Own().Ref
+	asker.trust.SeekSeconds(far, madeUp(far))
+	once, _ := sent[*peer.Packet](t, asker)
+	asker.trust.SeekSeconds(far, madeUp(far), far, madeUp(far), far)
+	if packets, _ := sent[*peer.Packet](t, asker); len(once) == 0 || len(packets) != len(once) {
+		t.Errorf("it has sent %d packets, where two keys take %d", len(packets), len(once))
 	}
 }
