@@ -99,6 +99,9 @@ func (a *app) statusCommand() *cobra.Command {
 			if status.Unconfirmed {
 				hint = "bring back a quorum of any neighbouring section, or ask the anchors' operators for `lanternet rescue`"
 			}
+			if status.Stalled > 0 {
+				hint = doctor.StalledHint
+			}
 			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "%s", hint)
 		},
 	}
@@ -138,6 +141,9 @@ func describe(s *call.Status, now time.Time) *statusReport {
 }
 
 func verdict(s *call.Status) string {
+	if s.Stalled > 0 {
+		return fmt.Sprintf("its disk has stalled for %s, so it counts as down", span(s.Stalled))
+	}
 	section := fmt.Sprintf("section %v (%s)", s.Ref.Prefix, count(len(s.Census.Members), "member"))
 	if headcount := s.Headcount(); headcount.Short() && s.Stage != call.Expired {
 		return fmt.Sprintf("section %v has no quorum, or this node is cut off from it: %v", s.Ref.Prefix, headcount)

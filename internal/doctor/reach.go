@@ -192,10 +192,14 @@ func (c *caller) section(ctx context.Context) Finding {
 		detail += "; no answer at " + strings.Join(silent, ", ")
 	}
 	switch {
+	case c.status.Stalled > 0:
+		return Finding{"section", Failed, "the node counts as down, since its disk has stalled", StalledHint}
 	case count.Short():
 		return Finding{"section", Failed, detail, "unless this machine is cut off, the section takes nothing new until enough members are back at those addresses"}
 	case c.status.Room.Refusal != "":
 		return Finding{"section", Failed, detail + ", but " + c.status.Room.Refusal, NoRoomHint}
+	case c.status.Unconfirmed:
+		return Finding{"section", Warning, detail + ", but no neighbour has confirmed its key", "see `lanternet status`"}
 	case count.Up < count.Members:
 		return Finding{"section", Warning, detail, ""}
 	case !c.status.Stage.Ready():
@@ -205,6 +209,9 @@ func (c *caller) section(ctx context.Context) Finding {
 	}
 	return Finding{"section", OK, detail, ""}
 }
+
+// StalledHint says what to do about a node whose disk has stalled.
+const StalledHint = "check the disk and the kernel's log; the node goes on by itself once the disk answers"
 
 // NoRoomHint says what to do about a node or a section that refuses mail for lack of room.
 const NoRoomHint = "free some space or raise `disk`, on each member that is full; a restart alone does not help"

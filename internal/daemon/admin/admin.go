@@ -64,6 +64,9 @@ func health(node api.Backend, good func(*call.Status) bool) http.HandlerFunc {
 }
 
 func summary(s *call.Status) string {
+	if s.Stalled > 0 {
+		return "its disk has stalled"
+	}
 	if _, placed := s.Census.Find(s.Node.Key); !placed {
 		return string(s.Stage)
 	}

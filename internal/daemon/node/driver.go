@@ -52,6 +52,7 @@ type driver struct {
 	unkept   atomic.Pointer[uint64] // that one, until it is
 
 	slowSync    atomic.Int64 // the duration of one that the machine has yet to hear of
+	watch       syncWatch
 	utilization utilization
 }
 
@@ -119,7 +120,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) error {
 		}
 		runtime.Gosched() // lets the other readers that woke with this one add to the turn
 		inputs = d.next(inputs)
-		effects := d.turn(inputs)
+		effects := d.watchedTurn(inputs)
 		if d.disk.Commit() != nil {
 			return d.disk.Err()
 		}
@@ -308,7 +309,7 @@ func (d *driver) syncs() {
 		d.mu.Unlock()
 		signal(d.tookSync)
 		began, generation := time.Now(), d.unkept.Load()
-		if (len(sends)+len(replies) > 0 || generation != nil) && d.disk.Sync() != nil {
+		if (len(sends)+len(replies) > 0 || generation != nil) && d.sync() != nil {
 			return
 		}
 		took := time.Since(began)

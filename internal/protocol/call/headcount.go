@@ -39,9 +39,9 @@ func (s *Status) AwaitedContacts() (contacts []chain.Contact) {
 
 // Ready reports whether the node has its place, has caught up, and hears a quorum of its section.
 // Operators wait for this before they take the next disk away, so the node must hold all that its section keeps.
-// Nor is a node ready whose section refuses mail for lack of room, or cannot end its handover.
+// Nor is a node ready whose disk has stalled, or whose section lacks room for mail or cannot end its handover.
 func (s *Status) Ready() bool {
-	if s.Unconfirmed && s.Stage == Sealed {
+	if s.Stalled > 0 || s.Unconfirmed && s.Stage == Sealed {
 		return false
 	}
 	caughtUp := s.Stage.Ready() && s.Lacks == ""

@@ -2096,6 +2096,7 @@ type StatusResponse struct {
 	StoredBoxes    uint64                 `protobuf:"varint,50,opt,name=stored_boxes,json=storedBoxes,proto3" json:"stored_boxes,omitempty"` // outboxes and inboxes
 	Lacks          string                 `protobuf:"bytes,51,opt,name=lacks,proto3" json:"lacks,omitempty"`                                 // what the node has yet to copy from its section: mail, history, or nothing
 	Unconfirmed    bool                   `protobuf:"varint,52,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                    // most of the section has restarted, and it makes no key until a neighbour answers
+	Stalled        *durationpb.Duration   `protobuf:"bytes,53,opt,name=stalled,proto3" json:"stalled,omitempty"`                             // for how long a sync has been under way, if the node acts as down for that
 	Room           *Room                  `protobuf:"bytes,70,opt,name=room,proto3" json:"room,omitempty"`
 	Possession     []byte                 `protobuf:"bytes,80,opt,name=possession,proto3" json:"possession,omitempty"` // Signature by which the node proves that it holds its key
 	unknownFields  protoimpl.UnknownFields
@@ -2326,6 +2327,13 @@ func (x *StatusResponse) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *StatusResponse) GetStalled() *durationpb.Duration {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetRoom() *Room {
@@ -3410,7 +3418,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\xb9\b\n" +
+	"\rStatusRequest\"\xee\b\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -3443,7 +3451,8 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\x05moves\x18) \x01(\fR\x05moves\x12!\n" +
 	"\fstored_boxes\x182 \x01(\x04R\vstoredBoxes\x12\x14\n" +
 	"\x05lacks\x183 \x01(\tR\x05lacks\x12 \n" +
-	"\vunconfirmed\x184 \x01(\bR\vunconfirmed\x12&\n" +
+	"\vunconfirmed\x184 \x01(\bR\vunconfirmed\x123\n" +
+	"\astalled\x185 \x01(\v2\x19.google.protobuf.DurationR\astalled\x12&\n" +
 	"\x04room\x18F \x01(\v2\x12.lanternet.v1.RoomR\x04room\x12\x1e\n" +
 	"\n" +
 	"possession\x18P \x01(\fR\n" +
@@ -3633,56 +3642,57 @@ var file_lanternet_v1_node_proto_depIdxs = []int32{
 	51, // 18: lanternet.v1.StatusResponse.counters:type_name -> lanternet.v1.StatusResponse.CountersEntry
 	52, // 19: lanternet.v1.StatusResponse.lag:type_name -> google.protobuf.Duration
 	34, // 20: lanternet.v1.StatusResponse.admission:type_name -> lanternet.v1.Admission
-	32, // 21: lanternet.v1.StatusResponse.room:type_name -> lanternet.v1.Room
-	33, // 22: lanternet.v1.Room.inboxes:type_name -> lanternet.v1.Allowance
-	33, // 23: lanternet.v1.Room.outboxes:type_name -> lanternet.v1.Allowance
-	33, // 24: lanternet.v1.Room.waiting:type_name -> lanternet.v1.Allowance
-	53, // 25: lanternet.v1.Room.remembers_since:type_name -> google.protobuf.Timestamp
-	53, // 26: lanternet.v1.Admission.expires:type_name -> google.protobuf.Timestamp
-	52, // 27: lanternet.v1.Admission.wait:type_name -> google.protobuf.Duration
-	4,  // 28: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
-	6,  // 29: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
-	8,  // 30: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
-	9,  // 31: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
-	11, // 32: lanternet.v1.NodeService.Explain:input_type -> lanternet.v1.ExplainRequest
-	17, // 33: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
-	20, // 34: lanternet.v1.NodeService.List:input_type -> lanternet.v1.ListRequest
-	22, // 35: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
-	24, // 36: lanternet.v1.NodeService.Marks:input_type -> lanternet.v1.MarksRequest
-	26, // 37: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
-	30, // 38: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
-	35, // 39: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
-	37, // 40: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
-	39, // 41: lanternet.v1.NodeService.Revise:input_type -> lanternet.v1.ReviseRequest
-	41, // 42: lanternet.v1.NodeService.Stamp:input_type -> lanternet.v1.StampRequest
-	43, // 43: lanternet.v1.NodeService.Seal:input_type -> lanternet.v1.SealRequest
-	45, // 44: lanternet.v1.NodeService.StampLog:input_type -> lanternet.v1.StampLogRequest
-	47, // 45: lanternet.v1.NodeService.Survey:input_type -> lanternet.v1.SurveyRequest
-	49, // 46: lanternet.v1.NodeService.Rescue:input_type -> lanternet.v1.RescueRequest
-	5,  // 47: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
-	7,  // 48: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
-	13, // 49: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
-	10, // 50: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
-	12, // 51: lanternet.v1.NodeService.Explain:output_type -> lanternet.v1.ExplainResponse
-	18, // 52: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
-	21, // 53: lanternet.v1.NodeService.List:output_type -> lanternet.v1.ListResponse
-	23, // 54: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
-	25, // 55: lanternet.v1.NodeService.Marks:output_type -> lanternet.v1.MarksResponse
-	27, // 56: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
-	31, // 57: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
-	36, // 58: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
-	38, // 59: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
-	40, // 60: lanternet.v1.NodeService.Revise:output_type -> lanternet.v1.ReviseResponse
-	42, // 61: lanternet.v1.NodeService.Stamp:output_type -> lanternet.v1.StampResponse
-	44, // 62: lanternet.v1.NodeService.Seal:output_type -> lanternet.v1.SealResponse
-	46, // 63: lanternet.v1.NodeService.StampLog:output_type -> lanternet.v1.StampLogResponse
-	48, // 64: lanternet.v1.NodeService.Survey:output_type -> lanternet.v1.SurveyResponse
-	50, // 65: lanternet.v1.NodeService.Rescue:output_type -> lanternet.v1.RescueResponse
-	47, // [47:66] is the sub-list for method output_type
-	28, // [28:47] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	52, // 21: lanternet.v1.StatusResponse.stalled:type_name -> google.protobuf.Duration
+	32, // 22: lanternet.v1.StatusResponse.room:type_name -> lanternet.v1.Room
+	33, // 23: lanternet.v1.Room.inboxes:type_name -> lanternet.v1.Allowance
+	33, // 24: lanternet.v1.Room.outboxes:type_name -> lanternet.v1.Allowance
+	33, // 25: lanternet.v1.Room.waiting:type_name -> lanternet.v1.Allowance
+	53, // 26: lanternet.v1.Room.remembers_since:type_name -> google.protobuf.Timestamp
+	53, // 27: lanternet.v1.Admission.expires:type_name -> google.protobuf.Timestamp
+	52, // 28: lanternet.v1.Admission.wait:type_name -> google.protobuf.Duration
+	4,  // 29: lanternet.v1.NodeService.Ping:input_type -> lanternet.v1.PingRequest
+	6,  // 30: lanternet.v1.NodeService.Network:input_type -> lanternet.v1.NetworkRequest
+	8,  // 31: lanternet.v1.NodeService.Send:input_type -> lanternet.v1.SendRequest
+	9,  // 32: lanternet.v1.NodeService.Receipt:input_type -> lanternet.v1.ReceiptRequest
+	11, // 33: lanternet.v1.NodeService.Explain:input_type -> lanternet.v1.ExplainRequest
+	17, // 34: lanternet.v1.NodeService.Read:input_type -> lanternet.v1.ReadRequest
+	20, // 35: lanternet.v1.NodeService.List:input_type -> lanternet.v1.ListRequest
+	22, // 36: lanternet.v1.NodeService.Acknowledge:input_type -> lanternet.v1.AcknowledgeRequest
+	24, // 37: lanternet.v1.NodeService.Marks:input_type -> lanternet.v1.MarksRequest
+	26, // 38: lanternet.v1.NodeService.Prove:input_type -> lanternet.v1.ProveRequest
+	30, // 39: lanternet.v1.NodeService.Status:input_type -> lanternet.v1.StatusRequest
+	35, // 40: lanternet.v1.NodeService.History:input_type -> lanternet.v1.HistoryRequest
+	37, // 41: lanternet.v1.NodeService.Revive:input_type -> lanternet.v1.ReviveRequest
+	39, // 42: lanternet.v1.NodeService.Revise:input_type -> lanternet.v1.ReviseRequest
+	41, // 43: lanternet.v1.NodeService.Stamp:input_type -> lanternet.v1.StampRequest
+	43, // 44: lanternet.v1.NodeService.Seal:input_type -> lanternet.v1.SealRequest
+	45, // 45: lanternet.v1.NodeService.StampLog:input_type -> lanternet.v1.StampLogRequest
+	47, // 46: lanternet.v1.NodeService.Survey:input_type -> lanternet.v1.SurveyRequest
+	49, // 47: lanternet.v1.NodeService.Rescue:input_type -> lanternet.v1.RescueRequest
+	5,  // 48: lanternet.v1.NodeService.Ping:output_type -> lanternet.v1.PingResponse
+	7,  // 49: lanternet.v1.NodeService.Network:output_type -> lanternet.v1.NetworkResponse
+	13, // 50: lanternet.v1.NodeService.Send:output_type -> lanternet.v1.SendResponse
+	10, // 51: lanternet.v1.NodeService.Receipt:output_type -> lanternet.v1.ReceiptResponse
+	12, // 52: lanternet.v1.NodeService.Explain:output_type -> lanternet.v1.ExplainResponse
+	18, // 53: lanternet.v1.NodeService.Read:output_type -> lanternet.v1.ReadResponse
+	21, // 54: lanternet.v1.NodeService.List:output_type -> lanternet.v1.ListResponse
+	23, // 55: lanternet.v1.NodeService.Acknowledge:output_type -> lanternet.v1.AcknowledgeResponse
+	25, // 56: lanternet.v1.NodeService.Marks:output_type -> lanternet.v1.MarksResponse
+	27, // 57: lanternet.v1.NodeService.Prove:output_type -> lanternet.v1.ProveResponse
+	31, // 58: lanternet.v1.NodeService.Status:output_type -> lanternet.v1.StatusResponse
+	36, // 59: lanternet.v1.NodeService.History:output_type -> lanternet.v1.HistoryResponse
+	38, // 60: lanternet.v1.NodeService.Revive:output_type -> lanternet.v1.ReviveResponse
+	40, // 61: lanternet.v1.NodeService.Revise:output_type -> lanternet.v1.ReviseResponse
+	42, // 62: lanternet.v1.NodeService.Stamp:output_type -> lanternet.v1.StampResponse
+	44, // 63: lanternet.v1.NodeService.Seal:output_type -> lanternet.v1.SealResponse
+	46, // 64: lanternet.v1.NodeService.StampLog:output_type -> lanternet.v1.StampLogResponse
+	48, // 65: lanternet.v1.NodeService.Survey:output_type -> lanternet.v1.SurveyResponse
+	50, // 66: lanternet.v1.NodeService.Rescue:output_type -> lanternet.v1.RescueResponse
+	48, // [48:67] is the sub-list for method output_type
+	29, // [29:48] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_lanternet_v1_node_proto_init() }
