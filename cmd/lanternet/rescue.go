@@ -255,6 +255,9 @@ func (r *rescueResult) write(w io.Writer) {
 	default:
 		fmt.Fprintf(w, "section %s: order taken by %s, and counts until %s\n",
 			r.Section, count(r.Taken, "member"), until)
+		if r.refusal != nil {
+			fmt.Fprintf(w, "  not by all, so check it with --dry-run: %q\n", r.refusal)
+		}
 	}
 }
 

@@ -315,3 +315,27 @@ func TestAnchorsReturn(t *testing.T) {
 		}
 	}
 }
+
+// An order for a live key ends no wait that began after its drafting.
+func TestOperatorsCureASectionWhoseMembersRestartWhileTheySign(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ signed, restarted int }{{1, 1}, {2, 1}, {2, 5}} {
+		attempt(t, fmt.Sprint(c), func(t *testing.T) {
+			o := newOperators(t, placements[0])
+			crashAll(o.ordinary("00")[:2])
+			rest := slices.DeleteFunc(o.members("00"), func(n *Node) bool { return n.gone })
+			o.Kill(rest...).For(time.Second)
+			o.Run(30 * time.Second)
+			for _, anchor := range o.anchors[:c.signed] {
+				o.rescue(anchor)
+			}
+			whole := o.Order()
+			o.Kill(rest[:c.restarted]...).For(time.Second)
+			o.Run(30 * time.Second)
+			if d := whole.Deliver()[0]; d.Taken != len(rest)-c.restarted || d.Refusal == nil {
+				t.Errorf("%d members say that they have taken an order from before: %v", d.Taken, d.Refusal)
+			}
+			o.cure(survey.Waiting, 3, 0)
+		})
+	}
+}

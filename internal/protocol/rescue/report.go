@@ -32,6 +32,7 @@ func (r *Rescue) report() order.Report {
 	awaited := r.membership.Awaited()
 	report := order.Report{Node: r.env.Self.Key, Key: own.Ref, Serving: serving, Waiting: len(awaited) > 0}
 	report.Forgot = r.membership.Recovery.Disk.RolledBack()
+	report.Started = chain.Millis(r.started)
 	report.Unconfirmed = r.membership.Recovery.KeyCheck.Unconfirmed()
 	for _, neighbour := range r.atlas.Neighbours()[:min(len(r.atlas.Neighbours()), order.MaxNeighbours)] {
 		report.Neighbours = append(report.Neighbours, neighbour.Ref)

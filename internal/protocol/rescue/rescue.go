@@ -80,6 +80,10 @@ func (r *Rescue) Order(id call.ID, request call.Rescue) {
 			return
 		}
 	}
+	if slices.ContainsFunc(request.Entries, r.leavesWaiting) {
+		r.env.Refuse(id, fmt.Errorf("%w: it has restarted since the order was drafted", mail.ErrUnavailable))
+		return
+	}
 	r.env.ReplySynced(id, call.Done{})
 }
 
@@ -165,16 +169,27 @@ func (r *Rescue) step() {
 	}
 }
 
+// startedSince reports whether an entry is too old to end this node's waits. The operators' word is about the time of
+// the drafting. If the key was live then, the section may have healed and signed mail before a later start.
+func (r *Rescue) startedSince(e *order.Entry) bool {
+	return e.Issued.Before(r.atlas.Own().Expiry(r.env.Net)) && r.started.After(e.Issued)
+}
+
+// leavesWaiting reports whether an entry is meant to end a wait of this node's, and cannot.
+func (r *Rescue) leavesWaiting(e order.Entry) bool {
+	if e.Refounds() || e.Key.Ref(r.env.Net) != r.atlas.Own().Ref || !r.startedSince(&e) {
+		return false
+	}
+	return len(r.membership.Awaited()) > 0 || r.membership.Recovery.KeyCheck.Unconfirmed()
+}
+
 // endWaits ends the node's wait for the absent members, and for the disks that other members have lost.
-// The operators' word is about the time of the drafting. If the key was live then, the section may have healed and
-// signed mail before a later start of this node.
 func (r *Rescue) endWaits() {
 	e, own := r.entry, r.atlas.Own()
 	if own.Interim() {
 		r.membership.Recovery.Disk.AcceptLoss()
 	}
-	wasLive := e.Issued.Before(own.Expiry(r.env.Net))
-	if e.Refounds() || wasLive && r.started.After(e.Issued) {
+	if e.Refounds() || r.startedSince(e) {
 		return
 	}
 	r.membership.Recovery.Disk.AcceptLoss()

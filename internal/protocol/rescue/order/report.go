@@ -1,6 +1,8 @@
 package order
 
 import (
+	"time"
+
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
@@ -40,6 +42,7 @@ type Report struct {
 	Waiting     bool         // for some members, before it can go on
 	Forgot      bool         // it knows that its disk is an old or an empty one
 	Unconfirmed bool         // it helps to make no key until a neighbour has confirmed this one
+	Started     time.Time    // its process
 	Missing     quorum.Seats // it has not heard from these members
 	Root        quorum.Hash  // from which its state has grown
 	Decided     quorum.Hash  // the statement on which it has decided, if Key has expired
@@ -55,6 +58,7 @@ func (r *Report) Code(c *wire.Coder) {
 	c.Bool(&r.Waiting)
 	c.Bool(&r.Forgot)
 	c.Bool(&r.Unconfirmed)
+	c.Time(&r.Started)
 	r.Missing.Code(c)
 	r.Root.Code(c)
 	r.Decided.Code(c)

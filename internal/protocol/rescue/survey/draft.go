@@ -47,12 +47,28 @@ func (f *Finding) current(n *chain.Network, now time.Time, d *Draft) bool {
 	if !d.Terms.InForce(n, now) || !now.Before(d.Until(n)) {
 		return false
 	}
+	if !d.Terms.Refounds() && d.Terms.Issued.Before(f.Expiry(n)) {
+		return f.endsWaits(n, d)
+	}
 	if !d.Terms.RefoundsEarly(n) || now.Before(d.Terms.Settled(n)) {
 		return true
 	}
 	// The survivors may refuse an early order. So it is kept only to spare its signers, and until it has been tried.
 	_, missing := d.Entry(n)
 	return len(d.Signatures) > 0 && missing > 0 && !f.decided
+}
+
+// endsWaits reports whether a draft for a live key is still of use. Members that have started since will go on waiting.
+// While it gathers signatures, it is given up only if the rest are no quorum, or one liar could void every draft.
+func (f *Finding) endsWaits(n *chain.Network, d *Draft) bool {
+	later := 0
+	for _, started := range f.waiters {
+		if started.After(d.Terms.Issued) {
+			later++
+		}
+	}
+	_, missing := d.Entry(n)
+	return later == 0 || missing > 0 && f.Present()-later >= f.Roster.Quorum()
 }
 
 // Draft returns what to sign for a section that is Rescuable. That is an earlier operator's draft, which may be nil,

@@ -42,8 +42,9 @@ type Finding struct {
 	// Behind says that the trusted anchor holds only an expired key of the section.
 	Behind bool
 
-	forgetful int  // members that have old or empty disks
-	decided   bool // some member has decided on a successor of the expired key
+	forgetful int         // members that have old or empty disks
+	decided   bool        // some member has decided on a successor of the expired key
+	waiters   []time.Time // when each of the members that wait has started
 	census    *chain.Census
 	agreed    *chain.Statement // the successor that a quorum has certified, if the key has expired
 	root      quorum.Hash      // with which a refounding starts
@@ -90,6 +91,11 @@ func (s *Survey) find(ctx context.Context, now time.Time, key *key) *Finding {
 	f.Behind = s.behind(now, key)
 	f.forgetful = s.count(key.Key, func(r *order.Report) bool { return r.Forgot })
 	f.decided = s.under(key, func(r *order.Report) bool { return r.Decided != quorum.Hash{} }) > 0
+	for _, member := range key.Roster {
+		if r := s.reports[member]; r != nil && (r.Waiting || r.Unconfirmed) {
+			f.waiters = append(f.waiters, r.Started)
+		}
+	}
 	f.agreed = s.agreed(key)
 	f.Cause = s.cause(now, key, f)
 	if f.Cause == StateLost {
