@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
@@ -23,4 +24,25 @@ func TestALeaveEndsThoughAnotherSectionIsOutOfReach(t *testing.T) {
 	w.turn(n, core.Leave{})
 	w.run(10 * time.Minute)
 	knownbug.Expect(t, "KN14", "waits for section", knownbug.If(w.status(n).Stage != call.Left, "%s", w.turn(n).Obstacle))
+}
+
+func TestARestartCancelsALeaveThatWaitsForANewcomer(t *testing.T) {
+	t.Parallel()
+	for again, want := range map[bool]call.Stage{false: call.Member, true: call.Left} {
+		w := newAlteredNetwork(t, 0, func(c *genesis.Config) { c.Params.MinSeats = seats })
+		n := w.nodes[1]
+		w.run(30 * time.Second)
+		w.turn(n, core.Leave{})
+		w.run(time.Minute)
+		w.start(n)
+		if again {
+			w.turn(n, core.Leave{})
+		}
+		w.run(time.Second)
+		w.start(w.add(address.Address{}))
+		w.run(3 * time.Minute)
+		if status := w.status(n); status.Stage != want || !again && status.Node.Address != n.Address {
+			t.Errorf("it is %s at %v; told to leave again: %v", status.Stage, status.Node.Address, again)
+		}
+	}
 }

@@ -58,6 +58,9 @@ func (m *Membership) Renew(from quorum.PublicKey, request *peer.Renew) {
 
 // Marked takes a peer's rollback counter, or one of this node's own that comes back.
 func (m *Membership) Marked(from quorum.PublicKey, marked *peer.Marked) {
+	if last := m.Recovery.Counters.Of(from); last != nil && !marked.Back && last.Run != marked.Run {
+		m.Roster.NoteRestart(from)
+	}
 	m.Shown(m.Recovery.Counters.Receive(from, marked))
 }
 

@@ -92,6 +92,14 @@ func (r *Roster) AddLeave(leave *peer.Leave) bool {
 	return true
 }
 
+// NoteRestart cancels the notice of a node that has restarted, if the section can neither release that node nor merge.
+// Any other notice stands, or a member could force a merge and keep its seat.
+func (r *Roster) NoteRestart(node quorum.PublicKey) {
+	if r.leaving(node) && r.term.Prefix.Len() == 0 && !r.term.MayShrink() {
+		r.leaves = slices.DeleteFunc(slices.Clone(r.leaves), func(leave peer.Leave) bool { return leave.Node == node })
+	}
+}
+
 func (r *Roster) leaving(node quorum.PublicKey) bool {
 	return slices.ContainsFunc(r.leaves, func(leave peer.Leave) bool { return leave.Node == node })
 }
