@@ -24,7 +24,7 @@ This was [docs/promises.md](../docs/promises.md) before it was cut short, as lis
 | **Drains.** A complete drain has all unacknowledged mail that had a receipt before it began, and since any [refounding](../docs/security.md#rescues) of its section. Any other drain ends with an error. | Outsider, record, everyday | [RV4](bugs/RV4.md) |
 | **Acknowledgements.** Mail that is acknowledged and flushed does not come again. A reader is told how much it has missed. | Outsider, record | [ST10](bugs/ST10.md) |
 | **Rollback reports.** A client whose section, or whose recipient's, has lost mail with receipts [reports that](../docs/api.md#rollbacks), and goes on. | Its own: everyday, `TestRollback`. The recipient's alone, but not on real processes: `TestAStreamHasAnOutcomeAfterOnlyItsRecipientsSectionIsRolledBack`, `TestARecipientsSectionGivesAStreamUp`. | [RB1](bugs/RB1.md) |
-| A client that has state needs no anchor to send. | Record, everyday | [EV1](bugs/EV1.md) |
+| A client that has state needs no anchor to send. | Record, everyday | |
 | **No node is trusted,** not even a forwarder. Only the recipient can read a payload. | Record, audit, `TestAnOpeningLetsNoNodeDecryptTheMessage`, `hpke.test.ts` | |
 | **Receipts** convince a third party offline. With a stamp and its seal they outlast every key and anchor, and neither an old quorum nor retired anchors can backdate one. | Record; `TestAReceiptOutlastsEveryKeyAndAnchor`, `TestStampedReceiptFiles` | |
 | **One gateway key makes one message,** whenever a gateway is killed, copied or restored. | Record, `TestCopiesAgreeOnOneMessageForEachKey`, `TestIdentitiesThatShareALogAreJudgedApart` | |

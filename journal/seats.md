@@ -18,7 +18,7 @@ A network of one section could shrink to one member, which then signed receipts 
 | **A signal, and an answer in a file** | Chosen. The kernel decides who may ask. The store's lock names the process, so there is no stale pid file. The answer outlasts the process. |
 
 `leave` says that a node has left only once the node has written that and has closed its store. A node deletes the file when it starts.
-The request is not saved. A node that is restarted while it leaves stays, so an operator who has changed their mind at the floor has a way back.
+The request is not saved. A node that is restarted while it leaves stays, so an operator who has changed their mind at the floor has a way back. [The other members](bugs/HG80.md) forget its notice only if their section cannot merge.
 
 ## The floor
 

@@ -6,8 +6,11 @@ State: open.
 
 **How it showed.** Keys lived for 48 s. The anchor and section 01 were down, and 00 and 11 had let each other's keys expire. Accepted mail between them waited, though 10 was healthy. Nothing was lost.
 
-**Cause.** This is from reading the code. A branch from an expired key needs a checkpoint, or two trails by separate ways, and only one way was left. Sections renew their tables' entries before those expire, but their turns of at least 10 s are too slow for such keys. With the default of six hours it takes a long outage.
+**Cause.** A branch from an expired key needs a checkpoint, or two trails by separate ways, and only one way was left. Sections renew their tables' entries before those expire. But their turns took at least 10 s, and an entry fell due only two renewals before its end.
 
-**Fix.** None has been tried. To take one trail would let a single captured section pass off a false branch, which [two trails](../security-analysis.md#two-trails) are there to prevent. A second trail by a detour would need a trail to lead away from its target, which every verifier refuses.
+**Fix.** In part. An entry falls due with at least a third of its life left, and a life has at least 24 turns. Default networks are unchanged. In a test of a few nodes, keys of 48 s now stay live, and keys of 30 s do not always. On real processes the first case still failed, in one run on an overloaded machine.
 
-**Test.** `TestOpenBugs/HG57` is expected to fail. `make open-bugs ONLY=HG57` runs [its script](../../internal/livetest/openbugs/scripts/hg57.py).
+Sections that hold no live key of each other still wait, as at their first contact, or after an outage of two hours. To take one trail would let a single captured section pass off a false branch, which [two trails](../security-analysis.md#two-trails) are there to prevent.
+Among four sections there is no third way. Among more, a detour would need a trail to lead away from its target, which every verifier refuses.
+
+**Test.** `TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore` is expected to fail, and `TestOpenBugs/HG57` may. `TestHealthySectionsKeepEachOthersKeysBesideADarkOneWithNoAnchor` is for the fix.
