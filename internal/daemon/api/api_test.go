@@ -138,7 +138,7 @@ func statusArrivesWhole(t *testing.T, connect func(scripted) Remote) {
 		Node: b.Census(key).Members[0], Stage: call.Member, Key: *key.Key, Ref: key.Ref, Census: *b.Census(key), Expiry: b.Now.UTC(),
 		Neighbours: []chain.Ref{first.Ref}, Renewal: &first.Ref, Forks: []*chain.Fork{{Key: *first.Key, Links: [2]chain.Link{b.Last(), rival.Last()}}},
 		Revision: *b.Network.Latest(), RivalRevisions: []chain.Revision{*rival.Revise()}, Wire: 1, Awaited: []quorum.PublicKey{{1}},
-		Unconfirmed: true, Stalled: time.Minute, Lacks: call.LacksHistory,
+		Unconfirmed: true, Recovering: 2, Stalled: time.Minute, Lacks: call.LacksHistory,
 		AwaitedAnchors: b.Network.Latest().Contacts(),
 		Moves:          chain.Moves{{Listed: b.Census(key).Members[1], Endpoint: "moved:1", Number: 1}},
 		Admission:      call.Admission{Expires: b.Now.UTC(), Awaits: call.AwaitsTime, Wait: time.Hour, Anchors: 4, Needed: 3},

@@ -326,6 +326,8 @@ type Status struct {
 	Census chain.Census
 	Moves  chain.Moves // of its members, and of the node itself
 	Down   int         // members of that key that do not answer the node
+	// Recovering counts the members that answer but cannot sign, if they have long left the section without a quorum.
+	Recovering int
 	// Awaited are the members that the node has to hear from before it has caught up or, once evicted, has handed its mail back.
 	Awaited []quorum.PublicKey
 	// Unconfirmed says that most of the section has restarted, and that no neighbour has confirmed its key yet.

@@ -2097,6 +2097,7 @@ type StatusResponse struct {
 	Lacks          string                 `protobuf:"bytes,51,opt,name=lacks,proto3" json:"lacks,omitempty"`                                 // what the node has yet to copy from its section: mail, history, or nothing
 	Unconfirmed    bool                   `protobuf:"varint,52,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                    // most of the section has restarted, and it makes no key until a neighbour answers
 	Stalled        *durationpb.Duration   `protobuf:"bytes,53,opt,name=stalled,proto3" json:"stalled,omitempty"`                             // for how long a sync has been under way, if the node acts as down for that
+	Recovering     uint32                 `protobuf:"varint,54,opt,name=recovering,proto3" json:"recovering,omitempty"`                      // members that answer but cannot sign, if they have long left the section without a quorum
 	Room           *Room                  `protobuf:"bytes,70,opt,name=room,proto3" json:"room,omitempty"`
 	Possession     []byte                 `protobuf:"bytes,80,opt,name=possession,proto3" json:"possession,omitempty"` // Signature by which the node proves that it holds its key
 	unknownFields  protoimpl.UnknownFields
@@ -2334,6 +2335,13 @@ func (x *StatusResponse) GetStalled() *durationpb.Duration {
 		return x.Stalled
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRecovering() uint32 {
+	if x != nil {
+		return x.Recovering
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetRoom() *Room {
@@ -3418,7 +3426,7 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\aContact\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\"\x0f\n" +
-	"\rStatusRequest\"\xee\b\n" +
+	"\rStatusRequest\"\x8e\t\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12/\n" +
 	"\acontact\x18\x02 \x01(\v2\x15.lanternet.v1.ContactR\acontact\x12/\n" +
@@ -3452,7 +3460,10 @@ const file_lanternet_v1_node_proto_rawDesc = "" +
 	"\fstored_boxes\x182 \x01(\x04R\vstoredBoxes\x12\x14\n" +
 	"\x05lacks\x183 \x01(\tR\x05lacks\x12 \n" +
 	"\vunconfirmed\x184 \x01(\bR\vunconfirmed\x123\n" +
-	"\astalled\x185 \x01(\v2\x19.google.protobuf.DurationR\astalled\x12&\n" +
+	"\astalled\x185 \x01(\v2\x19.google.protobuf.DurationR\astalled\x12\x1e\n" +
+	"\n" +
+	"recovering\x186 \x01(\rR\n" +
+	"recovering\x12&\n" +
 	"\x04room\x18F \x01(\v2\x12.lanternet.v1.RoomR\x04room\x12\x1e\n" +
 	"\n" +
 	"possession\x18P \x01(\fR\n" +
