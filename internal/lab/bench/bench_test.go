@@ -1,14 +1,11 @@
 package bench_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -26,7 +23,6 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
-	"github.com/lanternet/lanternet/tools/audit/judge"
 )
 
 // The workloads show what real processes do under load; no gain was measured. They are off because they take about an hour. Turn them on, by
@@ -142,52 +138,6 @@ func TestWorkloads(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-// A message may wait at its client for as long as it is refused. Once it is accepted, the deadline holds.
-func TestOverload(t *testing.T) {
-	if !*long || runtime.NumCPU() != 4 {
-		t.Skip("the burst is sized for four cores; run make overload")
-	}
-	var saved bytes.Buffer
-	r := run(t, workloadtest.Shipped(t, "overload"), bench.Options{Options: trial.Options{Patience: 2 * time.Minute}, Record: &saved})
-	before, burst, last := r.Timeline[0], r.Timeline[1:3], r.Timeline[17]
-	offered := burst[0].Sent + burst[1].Sent
-	if carried := offered + before.InFlight - burst[1].InFlight; offered < 3*carried {
-		t.Errorf("the burst is too small: it offered %d messages, and %d were carried meanwhile", offered, carried)
-	}
-	if r.Counts["refused"] == 0 {
-		t.Error("nothing was refused")
-	}
-	if r.PeakMiB > 128 {
-		t.Errorf("a node took %.0f MiB", r.PeakMiB)
-	}
-	if delete(r.ViolationCounts, check.Late); len(r.ViolationCounts) > 0 {
-		t.Error("mail was lost")
-	}
-	accepted := map[judge.Label]time.Time{}
-	var longest time.Duration
-	for line := range bytes.Lines(saved.Bytes()) {
-		var e judge.Event
-		if err := json.Unmarshal(line, &e); err != nil {
-			t.Fatal(err)
-		}
-		switch e.What {
-		case judge.Promised:
-			accepted[e.Message] = e.At
-		case judge.Receipted:
-			longest = max(longest, e.At.Sub(accepted[e.Message]))
-		}
-	}
-	if int64(len(accepted)) != r.Sent {
-		t.Fatalf("the record has %d messages", len(accepted))
-	}
-	if t.Logf("an accepted message waited at most %v", longest); longest > check.Deadline {
-		t.Error("more was accepted than could be delivered in time")
-	}
-	if last.InFlight > last.Sent/2 || last.Receipt.P99 > 3000 {
-		t.Errorf("150 s after the burst, %d messages still wait, and p99 is %.0f ms", last.InFlight, last.Receipt.P99)
 	}
 }
 

@@ -249,7 +249,7 @@ func Count(counts *report.Counts, c *call.Counters) {
 		"refused": int64(c.Refused), "relayed": int64(c.Relayed), report.Retries: int64(c.Retries),
 		report.Rounds: int64(c.Rounds), report.JointRounds: int64(c.JointRounds), "hedges": int64(c.Hedges),
 		"forwarded": int64(c.Forwarded), "deferred": int64(c.Deferred), "leaders_passed_over": int64(c.LeadersPassedOver),
-		report.Takeovers: int64(c.Takeovers), "rejected": int64(c.Rejected),
+		report.Takeovers: int64(c.Takeovers), "rejected": int64(c.Rejected), "certified": int64(c.Accepted),
 	}, 1)
 }
 
