@@ -1,6 +1,6 @@
 # CA2. New senders' opening questions crowd out the mail
 
-State: open.
+State: open, for a crowd that starts at once.
 
 **Found by.** A tester of the budgets, on real processes and in the simulator at 866a21bc.
 
@@ -9,8 +9,9 @@ The lab starts all its senders at time 0, and in the next 30 s there were 16 rec
 
 **Cause.** A new client asks a quorum for its history before it sends, and so before admission. Calls of `Marks` rise with what is offered, to about 2,000 a second, and their polls are six frames in ten. `make flat` shows the same frames when packets have a price.
 
-**Fix.** None.
+**Fix.** In part, by [flow control for questions](HG87.md). In the simulator, ten times the capacity now gives 226 receipts a second, after 177 at capacity.
+What is left is the start. Each new client gives its late question to nine members, since `Marks` has one answer, and so cannot bring a `Busy` meanwhile. Every member then polls, before any knows that it is loaded.
 
-**Test.** `TestFullMachines/OneOffSenders`, in `internal/lab/sim`, is expected to fail. On real processes, run `lanternet-lab bench workloads/busy-one-off.json` on seven cores.
+**Test.** `TestFullMachines/OneOffSenders`, in `internal/lab/sim`, passes. `TestACrowdOfClientsThatStartAtOnce` is expected to fail. On real processes, run `lanternet-lab bench workloads/busy-one-off.json` on seven cores.
 
-**Known issue.** Offered ten times its capacity by senders who each send about once, a network delivers only two thirds of that capacity. When tens of thousands of clients start at once on a few sections, next to no mail moves for 30 s.
+**Known issue.** When a thousand clients or more start at once on a few sections with no CPU to spare, next to no mail moves for 20 to 30 s. Nothing is lost.

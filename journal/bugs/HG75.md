@@ -9,9 +9,10 @@ State: fixed.
 **Cause.** One `full` shrinks the client's window to one stream, and only acceptances widen it. The streams waited for that place oldest first, whatever their destination, and each for the paused section kept it for up to 4 s.
 In a browser a stream also kept the place while its call waited behind all others for [a slot](HG20.md), which took 20 s.
 
-**Fix.** Destinations take turns for the window (`backlog.ts`). A stream that must wait for another turn in a slot gives up its place.
+**Fix.** Destinations take turns for the window (`backlog.ts`), and so they do in the Go client, which had the same queue (`send_backlog.go`). A stream that must wait for another turn in a slot gives up its place.
 
 **Test.** "a backlog for a section that is down holds up no other, though the window has shrunk", in `flow.test.ts`, for Node and for a browser. The second fails without either half of the fix.
+In Go it is `TestABacklogForASectionThatIsDownHoldsUpNoOtherThoughTheWindowHasShrunk`.
 With two copies on each core, the script's receipt then came within 2 s in 8 of 8 runs.
 
 **Cost.** While a section is full, older mail for one destination can leave after newer mail for another. The order for each recipient is as before.

@@ -38,11 +38,18 @@ export class Backlog {
     return waiter;
   }
 
-  /** Removes the stream whose turn it is. Some stream must be waiting. */
-  next(): Waiter {
-    const [destination, queue] = this.queues.entries().next().value!;
-    this.queues.delete(destination);
-    this.queues.set(destination, queue);
-    return this.remove(queue[0]!.stream)!;
+  has(destination: string): boolean {
+    return this.queues.has(destination);
+  }
+
+  /** Removes the stream whose turn it is, among the destinations that are open. */
+  next(open: (destination: string) => boolean = () => true): Waiter | undefined {
+    for (const [destination, queue] of this.queues) {
+      if (!open(destination)) continue;
+      this.queues.delete(destination);
+      this.queues.set(destination, queue);
+      return this.remove(queue[0]!.stream);
+    }
+    return undefined;
   }
 }

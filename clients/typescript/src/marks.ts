@@ -9,6 +9,7 @@ import { ackBytes, Pacer, type Transfer } from "./line.js";
 import { type Ack, type Device, markedDigest, type Marks, maxMarks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
 import { greater } from "./order.js";
 import { Deadline, sleep } from "./patience.js";
+import { type Limits, maxRounds } from "./questions.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
 import { Heads, RollbackError, type Shortfalls } from "./rollback.js";
 import type { Member, Section } from "./section.js";
@@ -27,8 +28,9 @@ const [answerTime, longestWait] = [1_000, 7_000];
  */
 const [renewTime, callTime] = [15_000, 120_000];
 
-/** At most so many questions wait for an answer at once, and the others take turns. */
-const maxRounds = 64;
+/** While a Busy counts, a question about a rank waits so long before it goes to further members. */
+const busyWait = 15_000;
+
 const rounds = new WeakMap<Section, { open: number; waiting: (() => void)[] }>();
 
 /** About what a stream adds to a question and its answer. Large questions take turns on the line. */
@@ -58,7 +60,10 @@ type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & Partial<Que
 const draw = <T>(some: T[]): T | undefined => some[Math.floor(Math.random() * some.length)];
 
 /** Asks the members again and again, with a new tally under each key. It resolves with nothing if it is aborted, or the client closed. */
-export async function canvass<T>(section: Section, identity: Identity, topic: Topic, newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal): Promise<T | undefined> {
+export async function canvass<T>(
+  section: Section, identity: Identity, topic: Topic, newTally: (roster: Hex[]) => Tally<T>, signal?: AbortSignal,
+  limits?: Limits,
+): Promise<T | undefined> {
   const { network, closed, onTrouble } = section.around;
   const over = new Deadline(Infinity, closed, signal);
   const nonce = BigInt(`0x${hex.encode(randomBytes(8))}`);
@@ -71,7 +76,7 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
   let result: T | undefined;
   let outdated: Error | undefined;
   let term: { id: Hex; tally: Tally<T>; first?: Member } | undefined;
-  let [pause, overdue, waited] = [soonest, 0, 0];
+  let [pause, overdue, waited, lastCall] = [soonest, 0, 0, 0];
   /** Ends with the next answer or failure. */
   let round: Deadline | undefined;
   /** Ends when the latest call is longestWait old. A useless answer puts the next off little further than silence would have. */
@@ -97,6 +102,7 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     open.set(via.key, asking);
     called.delete(via.key);
     called.add(via.key);
+    const number = (lastCall = limits?.questions.number() ?? 0);
     const answers = await api.marks(via.api, marks, call.signal).catch((error) => {
       if (error instanceof api.RefusedError && error.reason === "overloaded") waited = Math.max(waited, 5 * pause);
       if (error instanceof api.RefusedError && error.reason === "devices" && topic.acks[0]?.device.of) {
@@ -107,6 +113,7 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     });
     call.end();
     transfer.end();
+    if (answers.length > 0) limits?.questions.answered(number);
     if (open.get(via.key) !== asking || over.signal.aborted) return;
     open.delete(via.key);
     round?.end();
@@ -162,6 +169,13 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     return allowed;
   }
 
+  /** A member that is asked again rightly waits for the last words, so such a question holds up no other. */
+  function allowCall(waitedFor: number): boolean {
+    if (!limits) return true;
+    const rests = section.restraint.busyFor > 0 && waitedFor < busyWait;
+    return !rests && limits.questions.allowCall(over, lastCall, pause <= late);
+  }
+
   /** Calls one member, and then two at a time until one answers. Once over a third have open calls one of those is honest, so it adds only one. */
   async function untilAnswered(): Promise<void> {
     const answered = (round = new Deadline(Infinity, over.signal));
@@ -170,6 +184,9 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     for (let allowed = await call(1); !answered.signal.aborted; ) {
       const patience = Math.min(answerTime * (1 + overdue), longestWait);
       await sleep(patience + allowed, answered.signal);
+      for (let past = patience; !answered.signal.aborted && !allowCall(past); past += answerTime / 4) {
+        await sleep(answerTime / 4, answered.signal);
+      }
       if (answered.signal.aborted) return;
       [overdue, waited] = [overdue + 1, patience];
       const enough = open.size >= witnesses(section.verifier.home.roster);
@@ -178,8 +195,10 @@ export async function canvass<T>(section: Section, identity: Identity, topic: To
     }
   }
 
+  void over.ended().then(() => limits?.questions.leave(over));
   for (; !over.signal.aborted; pause = Math.min(2 * pause, latest)) {
-    await inTurn(section, untilAnswered);
+    if (limits) await limits.questions.enter(over, limits.destination);
+    await inTurn(section, untilAnswered).finally(() => limits?.questions.leave(over));
     if (pause === latest && !over.signal.aborted) section.find().catch(() => {}); // the section may have moved on
     await Promise.all([sleep(pause, over.signal), lately && sleep(waited, lately.signal)]); // so a slow section is asked more rarely
   }
@@ -272,7 +291,7 @@ export function tallyAcknowledged(roster: Hex[], streams: number): Tally<bigint[
 }
 
 /** Asks about some of an identity's streams to one recipient, which have receipts up to some places, until a tally has a result too. */
-function askOutboxes<T>(section: Section, identity: Identity, places: Place[], newTally: (roster: Hex[]) => Tally<T>, floor: bigint, signal?: AbortSignal) {
+function askOutboxes<T>(section: Section, identity: Identity, places: Place[], newTally: (roster: Hex[]) => Tally<T>, floor: bigint, signal?: AbortSignal, limits?: Limits) {
   const [streams, reached] = [places.map(({ stream }) => stream), places.map(({ position }) => position.number)];
   return canvass(section, identity, { box: "outbox", streams, reached, floor, device: onlyDevice, acks: [] }, (roster) => {
     const [heads, tally] = [new Heads(roster, places.length), newTally(roster)];
@@ -288,16 +307,16 @@ function askOutboxes<T>(section: Section, identity: Identity, places: Place[], n
       });
       return { result, losses };
     };
-  }, signal);
+  }, signal, limits);
 }
 
 /** Learns what comes before the message after the first of some places, and for each place whether the section has lost it. */
-export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal) {
+export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal, limits?: Limits) {
   const floor = history.known ? 0n : history.tick();
   return askOutboxes(section, identity, places, (roster) => {
     const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history)];
     return (from, word) => (learn(from, word), tally(from, word));
-  }, floor, signal);
+  }, floor, signal, limits);
 }
 
 /** How long a question is pursued for which nothing waits. Its answer comes with the next one that is needed. */

@@ -3,6 +3,7 @@
 import type { Identity } from "./identity.js";
 import { onlyDevice, type Stream } from "./mail.js";
 import { canvass, type Tally } from "./marks.js";
+import type { Limits } from "./questions.js";
 import { quorum } from "./quorum.js";
 import type { Section } from "./section.js";
 import type { Hex } from "./wire.js";
@@ -35,8 +36,9 @@ export function tallyCleared(roster: Hex[], floor: bigint, waiting: Hex[]): Tall
  */
 export function checkRank(
   section: Section, identity: Identity, stream: Stream, rank: bigint, waiting: () => Hex[], signal?: AbortSignal,
+  limits?: Limits,
 ): Promise<number | undefined> {
   const floor = rank > margin ? rank - margin : 1n;
   const topic = { box: "outbox" as const, streams: [stream], floor, device: onlyDevice, acks: [] };
-  return canvass(section, identity, topic, (roster) => tallyCleared(roster, floor, waiting()), signal);
+  return canvass(section, identity, topic, (roster) => tallyCleared(roster, floor, waiting()), signal, limits);
 }

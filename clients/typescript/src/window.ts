@@ -2,6 +2,7 @@
 
 import { Backlog } from "./backlog.js";
 import { Uplink } from "./line.js";
+import { Questions } from "./questions.js";
 import { ago, longestWait } from "./restraint.js";
 import { Slots } from "./slots.js";
 
@@ -35,6 +36,7 @@ export class Window {
   private readonly evicted = new Map<object, (() => void) | undefined>();
   private timer?: ReturnType<typeof setTimeout>;
   private readonly backlog = new Backlog();
+  readonly questions = new Questions(this.backlog, () => this.size);
 
   /** Resolves once a stream has a place. One that has a place already keeps it, unless the window has shrunk. */
   async enter(stream: object, destination: string, since: number): Promise<void> {
@@ -98,8 +100,9 @@ export class Window {
     this.size = Math.min(Math.max(size, 1), maxOpen);
     clearTimeout(this.timer);
     while (this.backlog.size > 0 && this.makeRoom(Math.max(maxOpen - this.open.size, asideKept), leastAside)) {
-      const { stream, go } = this.backlog.next();
+      const { stream, go } = this.backlog.next()!;
       this.open.add(stream);
+      this.questions.spare = true;
       go();
     }
     for (const stream of this.evicted.keys()) {
@@ -112,6 +115,7 @@ export class Window {
       this.vacate(stream);
       this.retrying.add(stream);
     }
+    this.questions.admit();
   }
 
   /**

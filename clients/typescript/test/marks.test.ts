@@ -8,6 +8,7 @@ import { Identity } from "../src/identity.js";
 import { Marked, markedDigest, Marks, messageDigest, start } from "../src/mail.js";
 import { askPast, type Past } from "../src/marks.js";
 import type { Section } from "../src/section.js";
+import { Window } from "../src/window.js";
 import { decode, encode, zeros } from "../src/wire.js";
 import { settle } from "./settle.js";
 
@@ -20,8 +21,8 @@ const forged = 99n;
 const after = (milliseconds: number) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 const seats = (from: number, to: number) => Array.from({ length: to - from }, (_, at) => from + at);
 
-/** Asks for a rank for up to so many seconds. */
-async function ask(t: TestContext, size: number, seconds: number, conduct: Conduct): Promise<{ past?: Past | undefined; asked: number }> {
+/** Asks for some ranks for up to so many seconds, and returns the last to come. */
+async function ask(t: TestContext, size: number, seconds: number, conduct: Conduct, ranks = 1): Promise<{ past?: Past | undefined; asked: number }> {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const members = Array.from({ length: size }, () => new Identity());
   const roster = members.map(({ key }) => key);
@@ -48,11 +49,14 @@ async function ask(t: TestContext, size: number, seconds: number, conduct: Condu
     members: () => listed,
     member: async () => listed[0],
     prefer() {},
+    restraint: { busyFor: 0 },
     find: async () => {},
   } as unknown as Section;
   const sender = new Identity();
   const stream = { sender: sender.key, recipient: zeros, nonce: "00".repeat(8) };
-  void askPast(section, sender, [{ stream, position: start }], new History(zeros, sender.key, 0)).then((answer) => (outcome.past = answer?.result));
+  const [history, limits] = [new History(zeros, sender.key, 0), { questions: new Window().questions, destination: "" }];
+  const askOne = () => askPast(section, sender, [{ stream, position: start }], history, undefined, limits);
+  void Promise.all(Array.from({ length: ranks }, askOne)).then((answers) => (outcome.past = answers.at(-1)?.result));
   for (; now < 1_000 * seconds && !outcome.past; now += 100) {
     t.mock.timers.tick(100);
     await settle();
@@ -69,6 +73,16 @@ test("slow members are not asked for their marks over and over", async (t) => {
   const { past, asked } = await ask(t, 25, 30, async (seat, say) => (await after(26_000 - 100 * seat), [say(0n, seats(0, 25))]));
   assert.ok(past, "it has no answer after 30 s");
   assert.ok(asked <= 12, `the members were asked ${asked} questions`);
+});
+
+test("late questions about ranks do not multiply", async (t) => {
+  const { asked } = await ask(t, 25, 30, () => new Promise(() => {}), 200);
+  assert.ok(asked <= 64 + 12, `a silent section had ${asked} calls in 30 s`);
+});
+
+test("questions that a member ignores move on once another has answered", async (t) => {
+  const { past } = await ask(t, 7, 3, async (seat, say) => (seat === 0 ? new Promise(() => {}) : [say(0n, seats(1, 7))]), 30);
+  assert.ok(past, "some have no answer after 3 s");
 });
 
 test("a member cannot speak for the others", async (t) => {

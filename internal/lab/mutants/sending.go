@@ -18,7 +18,7 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: the newest stream goes first",
-			"internal/protocol/clientcore/send_queue.go", "other.since.Compare(k.since)", "k.since.Compare(other.since)",
+			"internal/protocol/clientcore/send_backlog.go", "other.since.Compare(since)", "since.Compare(other.since)",
 			policy("AFullSection"), "acceptances it had offered",
 		},
 		{

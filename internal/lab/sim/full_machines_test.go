@@ -49,10 +49,8 @@ func TestFullMachines(t *testing.T) {
 			atCapacity += r.Timeline[7+i].Receipts  // from 70 s
 			overloaded += r.Timeline[12+i].Receipts // from 120 s
 		}
-		if overloaded < atCapacity/4 {
-			t.Errorf("the network has collapsed, from %d receipts to %d", atCapacity, overloaded)
+		if overloaded < atCapacity*9/10 {
+			t.Errorf("receipts in 30 s fall from %d to %d", atCapacity, overloaded)
 		}
-		sag := knownbug.If(overloaded < atCapacity*9/10, "receipts in 30 s fall from %d to %d", atCapacity, overloaded)
-		knownbug.Expect(t, "CA2", "fall from", sag)
 	})
 }

@@ -65,10 +65,10 @@
 //
 // # The window of streams
 //
-// At most 512 streams await their certificates, and the others queue, oldest first. Each certificate widens that
-// window by one. "Full" or a refusal for overload shrinks it to 1, and silence from over a third halves it. A stream
-// that waits or is refused for a reason of its own frees its place, so that a dead destination or a full mailbox holds
-// up no other. Many such streams take turns: see send_queue.go.
+// At most 512 streams await their certificates, and the others queue, each destination in turn. A certificate widens
+// that window by one. "Full" or a refusal for overload shrinks it to 1, and silence from over a third halves it. A
+// stream that waits or is refused for a reason of its own frees its place, so that a dead destination or a full mailbox
+// holds up no other. Many such streams take turns: see send_queue.go.
 //
 // # Slow lines
 //
@@ -82,6 +82,9 @@
 // A question goes to the nearest member, and then to random ones. Without an answer the client calls two more after
 // 1 s, after 2 s more, and so on up to 7 s, but only one once over a third hold open calls. After too few
 // answers it pauses for 50 ms, doubling up to 2 s, or for as long as the answer took. At most 64 questions are open.
+//
+// Questions about ranks keep to the window, for each destination. If they are late, only one goes to further members,
+// and no new one leaves. The rest follow once a later call has been answered. While a Busy counts, each waits 15 s.
 //
 // # Reading
 //

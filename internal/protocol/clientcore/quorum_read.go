@@ -65,6 +65,7 @@ type quorumRead struct {
 	outdated func() // unless nil, it ends the quorum read if a member refuses the question's device
 
 	rounds *rounds // the machine's, unless its caller gives it others at once
+	ranks  *Stream // its caller sets this at once if a message of that stream waits for the answer
 	pause  time.Duration
 	placed bool        // among the rounds, which it is until an answer comes
 	alarm  timer.Timer // for calling further members
@@ -95,16 +96,25 @@ func (m *Machine) quorumRead(sc *scope, id *Identity, question call.Question, ne
 func (c *quorumRead) round() {
 	m := c.m
 	m.section.whenReady(&c.scope, func(err error) {
-		if err != nil {
+		switch {
+		case err != nil:
 			c.retryAfter(0)
-			return
+		case c.ranks != nil:
+			m.sender.questions.waiting.add(c, c.ranks.destination(), m.now)
+			m.sender.admitQuestions()
+		default:
+			c.enqueue()
 		}
-		c.rounds.waiting = append(c.rounds.waiting, waiter{scope: &c.scope, then: func(error) {
-			c.placed = true
-			c.call(1)
-		}})
-		m.admitRounds(c.rounds)
 	})
+}
+
+// enqueue makes a call once there is a place among the rounds.
+func (c *quorumRead) enqueue() {
+	c.rounds.waiting = append(c.rounds.waiting, waiter{scope: &c.scope, then: func(error) {
+		c.placed = true
+		c.call(1)
+	}})
+	c.m.admitRounds(c.rounds)
 }
 
 // leave gives up its place.
@@ -112,7 +122,11 @@ func (c *quorumRead) leave() {
 	if c.m.timers.Stop(&c.alarm); c.placed {
 		c.placed = false
 		c.rounds.open--
-		c.m.soon(waiter{then: func(error) { c.m.admitRounds(c.rounds) }})
+		c.m.sender.questions.forget(func(other *quorumRead) bool { return other == c })
+		c.m.soon(waiter{then: func(error) {
+			c.m.admitRounds(c.rounds)
+			c.m.sender.admitQuestions()
+		}})
 	}
 }
 
@@ -133,9 +147,15 @@ func (c *quorumRead) retryAfter(took time.Duration) {
 
 // overdue calls two more members, or one if over a third have open calls, since one of those is honest.
 func (c *quorumRead) overdue() {
-	switch c.late++; {
-	case c.scope.over():
+	if c.scope.over() {
 		c.leave()
+		return
+	}
+	if c.ranks != nil && !c.m.sender.questions.allowCall(c) {
+		c.m.set(&c.alarm, nil, answerTime/4, c.overdue)
+		return
+	}
+	switch c.late++; {
 	case len(c.open) < c.m.section.witnesses():
 		c.call(2)
 	case c.m.section.busy() && c.m.now.Sub(c.latest) < longestWait:
@@ -207,6 +227,9 @@ func (c *quorumRead) ask(request call.Marks, roster quorum.Roster, to *member, n
 	c.open[to], c.called = a, append(slices.DeleteFunc(c.called, func(m *member) bool { return m == to }), to)
 	ask(m, &a.scope, to, request, questionTimeout, func(marked call.Marked, err error) {
 		delete(c.open, to)
+		if q := &m.sender.questions; err == nil {
+			q.answered = timer.Later(q.answered, a.since)
+		}
 		took := m.now.Sub(a.since)
 		switch {
 		case errors.Is(err, mail.ErrOverloaded):

@@ -164,6 +164,7 @@ func (s *Stream) askRank(ask rankRequest) {
 		}
 		s.rank(others, ask)
 	})
+	c.ranks = s
 }
 
 // pastTally finds a quorum that has delivered a sender's other streams, and agrees whether it has delivered this one's message.

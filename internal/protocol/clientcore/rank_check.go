@@ -75,7 +75,7 @@ func (s *Stream) askAbove(first Signed) {
 		}
 		s.ranking = nil
 		s.m.sender.changed(s)
-	})
+	}).ranks = s
 }
 
 // rankTally finds how far a quorum clears the messages first to last of a stream.

@@ -1,11 +1,11 @@
 package clientcore
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -33,8 +33,8 @@ const (
 // It calls a stream's between, verify, record, refuse, doubt and abandon.
 //
 // It has a window, as the section has. A waiting call costs the section little, but the calls must not multiply
-// with the client's backlog. So once it is told that the section is full, it lets one stream go at a time, oldest
-// first, and one more for each acceptance. Silence halves the window.
+// with the client's backlog. So once it is told that the section is full, it lets one stream go at a time, and
+// one more for each acceptance. Silence halves the window.
 //
 // No number of streams that are stuck for reasons of their own holds up the others. Refused ones take turns outside
 // the window. Those that are aside keep their calls open until there are too many, and then take turns too.
@@ -43,12 +43,14 @@ type sender struct {
 	window   int
 	open     int // streams inside the window
 	retrying int
-	aside    []*courier  // by how long they have been, the longest first
-	waiting  []*courier  // oldest first
+	aside    []*courier // by how long they have been, the longest first
+	waiting  backlog[*courier]
 	refused  []*courier  // wait to be retried
 	evicted  []*courier  // have been aside, and wait for another turn
 	alarm    timer.Timer // for the next eviction
 	uplink   uplink
+
+	questions questions
 }
 
 // changed is told whenever a stream's queue has grown or shrunk.
@@ -73,6 +75,7 @@ func (p *sender) stop(s *Stream) {
 	if s.ranking != nil {
 		p.m.end(s.ranking)
 		s.ranking = nil
+		p.admitQuestions()
 	}
 	k := s.courier
 	if k == nil {
@@ -87,9 +90,11 @@ func (p *sender) stop(s *Stream) {
 // resize changes the window, and gives out the places that are free.
 func (p *sender) resize(window int) {
 	p.window = min(max(window, 1), maxOpen)
-	for len(p.waiting) > 0 && p.open < p.window && p.makeRoom(max(maxOpen-p.open, asideKept), answerTime) {
+	for p.waiting.len() > 0 && p.open < p.window && p.makeRoom(max(maxOpen-p.open, asideKept), answerTime) {
 		p.open++
-		admit(&p.waiting, inside)
+		k, _ := p.waiting.next(func(address.Prefix) bool { return true })
+		k.place, p.questions.spare = inside, true
+		k.choose()
 	}
 	for len(p.evicted) > 0 && p.open < p.window && p.makeRoom(asideKept, longestWait) {
 		p.open++
@@ -99,6 +104,7 @@ func (p *sender) resize(window int) {
 		p.retrying++
 		admit(&p.refused, retrying)
 	}
+	p.admitQuestions()
 }
 
 // admit gives a place to the first of a queue.
@@ -142,9 +148,7 @@ func (p *sender) enqueue(k *courier) {
 	if isOwnRefusal(k.refusal) {
 		p.refused = append(p.refused, k)
 	} else {
-		older := func(other, k *courier) int { return cmp.Or(other.since.Compare(k.since), -1) }
-		place, _ := slices.BinarySearchFunc(p.waiting, k, older)
-		p.waiting = slices.Insert(p.waiting, place, k)
+		p.waiting.add(k, k.destination(), k.since)
 	}
 	p.resize(p.window)
 }
@@ -179,7 +183,8 @@ func (p *sender) vacate(k *courier) {
 	case k.place == aside:
 		p.aside = slices.DeleteFunc(p.aside, same)
 	case k.state == queueing:
-		k.state, p.waiting = acting, slices.DeleteFunc(p.waiting, same)
+		k.state = acting
+		p.waiting.remove(k)
 		p.refused, p.evicted = slices.DeleteFunc(p.refused, same), slices.DeleteFunc(p.evicted, same)
 	}
 	k.place = outside
