@@ -76,7 +76,7 @@ class Gateway:
             pause(unsettled[messages[0]["key"]])
 
     def forget(self, key: str) -> None:
-        """Spends a key that has its outcome, which frees its room in the gateway's log."""
+        """Spends a key once it has its outcome, which frees its room in the gateway's log."""
         self._call("DELETE", f"/v1/messages/{key}")
 
     def letters(self) -> Iterator[Letter]:
@@ -118,5 +118,7 @@ class Gateway:
         except urllib.error.HTTPError as refusal:
             if method == "DELETE" and refusal.code == HTTPStatus.NOT_FOUND:  # it is gone already, or will come again
                 return refusal
+            if method == "DELETE" and refusal.code == HTTPStatus.CONFLICT:  # the key has no outcome yet
+                raise  # as one of DOWN, so that the call is repeated
             raise GatewayError(f"{method} {path}: {refusal.code} {refusal.read().decode().strip()}") from None
         return response

@@ -66,8 +66,8 @@ func send(ctx context.Context, config client.Config, folder string, customer cli
 			check(file.Close())
 			must(sending.Delivered(ctx))
 		}
-		if receipt := load(path + receiptSuffix); len(receipt.Pages) == 0 {
-			check(c.Complete(ctx, receipt)) // adds the proof of the section's key, and the anchors' stamp
+		if receipt := load(path + receiptSuffix); receipt.Stamp == nil {
+			check(c.Stamp(ctx, receipt)) // waits for the anchors, without whose stamp a receipt expires
 			save(path+receiptSuffix, receipt.File())
 		}
 		receipts = append(receipts, path+receiptSuffix)

@@ -14,6 +14,7 @@ import os
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 
 GATEWAY = os.environ.get("GATEWAY", "http://127.0.0.1:7423")
@@ -69,10 +70,11 @@ def main(command=None, key=None, recipient=None):
     if command == "send" and recipient:
         receipt = send(key, recipient, sys.stdin.buffer.read())
         print("delivered, and signed by {signers} of {members} members".format(**receipt))
-        with call("GET", f"/v1/messages/{key}/receipt") as response:
+        name = urllib.parse.quote(key, safe="")
+        with call("GET", f"/v1/messages/{name}/receipt") as response:
             if response.status != 200:
                 raise RuntimeError(json.load(response)["error"])
-            with open(key + ".receipt.json", "wb") as file:
+            with open(name + ".receipt.json", "wb") as file:
                 file.write(response.read())
     elif command == "read":
         seen = set()  # a real program saves each ID in the same transaction as the letter's effect

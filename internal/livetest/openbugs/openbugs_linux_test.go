@@ -92,6 +92,7 @@ var scripts = []script{
 	fixed("WA41"),
 	{bugID: "WA55", symptom: `a delivered letter ends with exit 1`},
 	{bugID: "KN13", symptom: `half a line is delivered`},
+	fixed("WA61"),
 	fixed("HG17"),
 	fixed("HG16"),
 	fixed("WA57"),
@@ -105,7 +106,8 @@ func TestOpenBugs(t *testing.T) {
 		t.Skip("`make open-bugs` runs this, as a stage of `make test`")
 	}
 	program := filepath.Join(t.TempDir(), "lanternet")
-	build := exec.Command("go", "build", "-o", program, "../../../cmd/lanternet")
+	build := exec.Command("go", "build", "-o", filepath.Dir(program),
+		"../../../cmd/lanternet", "../../../examples/invoices")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
