@@ -14,9 +14,10 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/patience"
 )
 
-// webhookTime is how long a webhook has to answer.
+// webhookTime is how long a webhook has to take more of a call, and then to answer.
 const webhookTime = 30 * time.Second
 
 // WebhookSecret signs a webhook's calls, as Standard Webhooks describes.
@@ -48,7 +49,6 @@ type webhook struct {
 
 func newWebhook(config *Config) *webhook {
 	return &webhook{url: config.Webhook, secret: config.WebhookSecret, web: http.Client{
-		Timeout: webhookTime,
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: config.Workers, IdleConnTimeout: webhookTime,
 		},
@@ -69,6 +69,8 @@ func (h *webhook) call(ctx context.Context, letter *client.Letter) error {
 	if err := h.rest.await(ctx); err != nil {
 		return err
 	}
+	ctx, cancel := patience.WithTimeout(ctx, webhookTime)
+	defer cancel()
 	request, err := h.request(ctx, letter, time.Now())
 	if err != nil {
 		return err
@@ -89,12 +91,23 @@ func (h *webhook) call(ctx context.Context, letter *client.Letter) error {
 	return nil
 }
 
+// upload is the body of a call, and tells when the connection takes more of it.
+type upload struct {
+	io.Reader
+	progressed func()
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	u.progressed()
+	return u.Reader.Read(p)
+}
+
 func (h *webhook) request(ctx context.Context, letter *client.Letter, now time.Time) (*http.Request, error) {
 	body, size, err := encodeLetter(letter, now)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, upload{body, func() { patience.Renew(ctx, 0) }})
 	if err != nil {
 		return nil, err
 	}

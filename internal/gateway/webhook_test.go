@@ -1,8 +1,13 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
+	"errors"
+	"io"
 	"log/slog"
+	"net"
+	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -69,4 +74,41 @@ func TestLettersThatWereDiscardedMakeRoomForOthers(t *testing.T) {
 			t.Errorf("the webhook has taken %v, want the friend's letter and then the last of the stranger's", taken)
 		}
 	})
+}
+
+// The webhook takes 10 kB a second, so a letter of 1 MB needs over two minutes.
+func TestOnlyAWebhookThatMakesNoProgressTimesOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		seconds int
+		answer  string
+		want    error
+	}{
+		"Slow":         {1000, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n", nil},
+		"StopsReading": {50, "", context.DeadlineExceeded},
+		"NeverAnswers": {1000, "", context.DeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				near, far := net.Pipe()
+				defer far.Close()
+				go func() {
+					request, _ := http.ReadRequest(bufio.NewReader(far))
+					for range c.seconds {
+						if _, err := io.CopyN(io.Discard, request.Body, 10_000); err != nil {
+							break
+						}
+						time.Sleep(time.Second)
+					}
+					_, _ = io.WriteString(far, c.answer)
+				}()
+				h := newWebhook(&Config{Webhook: "http://program.test"})
+				h.web.Transport = &http.Transport{
+					DialContext: func(context.Context, string, string) (net.Conn, error) { return near, nil },
+				}
+				if err := h.call(t.Context(), &client.Letter{Payload: make([]byte, 1e6)}); !errors.Is(err, c.want) {
+					t.Errorf("the call ended with %v", err)
+				}
+			})
+		})
+	}
 }
