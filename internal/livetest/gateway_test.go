@@ -273,7 +273,7 @@ func pythonExample(l *live) {
 		return cmd
 	}
 	sender, reader := l.gateway("--token-file", "token"), l.gateway("bob")
-	for _, key := range []string{"a", "a", "../b?c#%"} {
+	for _, key := range []string{"a", "a", "b/../c+d"} {
 		l.check(python(sender, "send", key, client.IdentityOf(bob).String()).Run())
 	}
 
