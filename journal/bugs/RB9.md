@@ -13,6 +13,7 @@ If over a third sign for that number as witnesses, one of them is honest, and th
 
 **What is left.** A root keeps an expired receipt that at most a third have seen, if mail is held behind it. If the destination has also lost what that receipt is for, the stream still waits.
 No rule of the nodes' can end that. The same disks result if that third is hostile and has forged the receipt. The sender then still has the earlier mail, and to pass over it would break its order. `TestAForgedReceiptOpensNoSequel` is that case. Nobody else has tried to beat this argument.
+The same goes for accepted mail that [only a former member has](LO69.md). That member keeps it, and its `leave` waits.
 Only the sender can tell the two apart. What is left to try is its signed word that it has had the receipt, which every client would have to learn.
 
 **Test.** `TestAnOutboxInDoubtPassesAGap`, in `internal/protocol/core`, has restarts, handovers, new members and old disks. `TestAGapIsPassedThoughFewRememberTheReceipt` is expected to fail.

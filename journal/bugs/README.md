@@ -66,6 +66,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Late mail
 
 - [HG57](HG57.md): If two sections hold no live key of each other, their mail waits while the anchors and one of the two ways between them are down. (`TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore`)
+- [HG86](HG86.md): Mail that a section with founders accepted under 626e01b6 waits after the upgrade until that section has a quorum. Nothing is lost. (`TestMailAcceptedOnAFoundersSumLeavesWithoutAQuorum`)
 - [RB9](RB9.md): If over half of a recipient's section loses mail, and after a long outage at most a third of the sender's section remembers its receipt, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAGapIsPassedThoughFewRememberTheReceipt`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
 - [SD3](SD3.md): In rare simulated runs a section stays sealed for over 30 s after an outage. No mail was seen to be lost. (`make campaign`, rarely)

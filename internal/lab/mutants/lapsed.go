@@ -117,7 +117,7 @@ func lapsedMutants() []mutant {
 		"delete(ss.disputes.shown, member)", "",
 		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
 	}, {
-		"reclaim: never asking a source again", "internal/protocol/repair/orphans.go",
+		"reclaim: never asking a source again", "internal/protocol/repair/offers.go",
 		"o.hooks.Question(w.to.Stream, w.to.Head)", "",
 		machines("TestAnEvictedMemberKeepsMail"), "nodes hold the message",
 	}, {
@@ -142,7 +142,7 @@ func lapsedMutants() []mutant {
 		"return key.Roster.Has(g.env.Self.Key) || slices.Contains(g.standing.Held, ref)",
 		machines("TestAFoundingReserve"), "members that ignore it",
 	}, {
-		"reclaim: all or nothing of a forked stream", "internal/protocol/repair/orphans.go",
+		"reclaim: all or nothing of a forked stream", "internal/protocol/repair/offers.go",
 		"\tif !asked {", "\tif !asked || true {",
 		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is knocking",
 	}, {

@@ -49,7 +49,7 @@ func quarantineMutants() []mutant {
 		machines("TestMailThatIsDisownedDuringASync"), "takes the forged mail for certified",
 	}, {
 		"orphans: never handed back to a source that has forgotten them", "internal/protocol/inbox/disown.go",
-		"in.handBack(m.Stream, all.held[roster.Witnesses()-1])", "",
+		"in.handBack(m, run)", "",
 		machines("TestMailThatItsSourceHasForgotten"), "a reader gets",
 	}, {
 		"orphans: handed back without a ration", "internal/protocol/outbox/resend.go",

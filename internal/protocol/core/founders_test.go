@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -106,6 +107,25 @@ func TestMailAcceptedOnAFoundersSumArrivesAfterTheUpgrade(t *testing.T) {
 	w.run(30 * time.Second)
 	if letters, _ := w.drain(w.nodes[len(w.nodes)-1]); letters != 4 {
 		t.Errorf("%d letters have arrived, want 4", letters)
+	}
+}
+
+func TestMailAcceptedOnAFoundersSumLeavesWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.restartUnder(w.formerly())
+	w.run(5 * time.Second)
+	s := w.warm().writer(0)
+	w.acceptUndelivered(&s)
+	w.restartUnder(w.genesis.Network)
+	stop(w.nodes[2:seats])
+	w.pass = nil
+	w.run(time.Minute)
+	late := w.recordedAt(w.nodes[seats:], &s) == 0
+	knownbug.Expect(t, "HG86", "has not arrived", knownbug.If(late, "the accepted letter has not arrived"))
+	w.revive()
+	if w.run(30 * time.Second); w.recordedAt(w.nodes[seats:], &s) < seats {
+		t.Error("the letter does not arrive once the quorum is back")
 	}
 }
 

@@ -6,7 +6,8 @@
 // when a split takes half of its mail away; when a merge makes it a reserve; and when it is recalled to another seat.
 //
 // The Taker checks the evidence as in any repair, and so need not trust the giver. If the evidence has expired, the
-// mail's source certifies it again. What a source cannot certify again, the giver keeps and does not wait for.
+// mail's source certifies it again. What a source cannot certify again, and accepted mail that the section cannot take
+// yet, the giver keeps and hands back to the source. Only a leaver waits for that.
 //
 // Successors counts who has activated under the next keys, and the Sweeper then deletes what is no longer needed.
 package handoff
@@ -54,11 +55,11 @@ func NewGiver(p term.Parts) *Giver {
 // answers is what the members of one successor have answered.
 type answers struct {
 	takers quorum.Seats
-	left   [quorum.MaxSeats][]stream.Slot // the inboxes that each could not take
+	left   [quorum.MaxSeats][]stream.Slot // the boxes that each could not take
 	offers load.Repeat
 }
 
-// agreed returns the inboxes that a quorum has left alike, having taken all the rest. The receiver may be nil.
+// agreed returns the boxes that a quorum has left alike, having taken all the rest. The receiver may be nil.
 func (a *answers) agreed(members quorum.Roster) (left []stream.Slot, taken bool) {
 	if a == nil {
 		return nil, false
@@ -137,6 +138,12 @@ func (g *Giver) hasFor(head chain.Trusted, sat chain.Ref) bool {
 
 // Owes reports whether any section has yet to take the node's mail.
 func (g *Giver) Owes() bool { return len(g.creditors()) > 0 }
+
+// HandingBack reports whether the node has set mail aside that its source may yet take back.
+func (g *Giver) HandingBack() bool { return g.repair.Orphans.Returnable() }
+
+// HandBack takes the next step in that.
+func (g *Giver) HandBack() { g.repair.Orphans.Reclaim() }
 
 // OwesTo reports whether a node sits in such a section.
 func (g *Giver) OwesTo(node quorum.PublicKey) bool {

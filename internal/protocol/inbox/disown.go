@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -29,11 +30,13 @@ type denials struct {
 // question asks a stream's source to confirm or deny a position. The caller comes again if it does neither.
 func (in *Inbox) question(stream mail.Stream, position mail.Position) {
 	if in.certifiesItself(stream, position) {
+		in.Repair.Orphans.Settle(stream, position)
 		in.reclaim(stream, position)
 		return
 	}
 	if in.closed[stream] {
 		in.Repair.Orphans.Abandoned(stream, position, 0)
+		in.Repair.Orphans.Settle(stream, position)
 		return
 	}
 	in.reclaim(stream, position)
@@ -42,6 +45,9 @@ func (in *Inbox) question(stream mail.Stream, position mail.Position) {
 		return
 	}
 	r.heard, r.denials = map[quorum.PublicKey]bool{}, map[chain.Ref]*denials{}
+	if !in.Atlas.Settled() {
+		in.Trust.Poll(source, nil) // no section tells this node who sits there now
+	}
 	self, signed := in.OwnContact()
 	members, _ := in.Trust.Members(source)
 	var contacts []chain.Contact
@@ -76,7 +82,7 @@ func (in *Inbox) noteClosed(all *denials, roster quorum.Roster, m *peer.Disowned
 	if m.Closed {
 		all.closed++
 	}
-	if all.closed >= roster.Witnesses() && !in.Repair.Orphans.OfStream(m.Stream).Empty() {
+	if all.closed >= roster.Witnesses() && !in.orphanAfter(m.Stream, 0).Empty() {
 		in.closed[m.Stream] = true
 	}
 }
@@ -111,8 +117,11 @@ func (in *Inbox) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) 
 	}
 	slices.SortStableFunc(all.held, func(a, b mail.Position) int { return cmp.Compare(b.Number, a.Number) })
 	part := all.held[roster.Witnesses()-1].Number
-	if all.forked < roster.Witnesses() {
-		in.handBack(m.Stream, all.held[roster.Witnesses()-1])
+	if run := in.nextOrphans(m, all, roster); len(run) > 0 {
+		in.handBack(m, run)
+	} else {
+		in.Repair.Orphans.Settle(m.Stream, m.Position)
+		in.seekReceipt(m.Stream, m.Position)
 	}
 	if part >= m.Position.Number {
 		part = 0 // the source has another chain, or has gone on and forgotten this part of it
@@ -130,14 +139,38 @@ func (in *Inbox) noteHeld(all *denials, roster quorum.Roster, m *peer.Disowned) 
 // certificate for them hands them back, and they are certified and delivered anew. Nobody hands back unverified mail,
 // which a forger may have planted.
 
-// handBack gives one of a source's members the next few messages that the node has set aside, if they follow what the source holds.
-func (in *Inbox) handBack(stream mail.Stream, held mail.Position) {
-	orphan := in.Repair.Orphans.OfStream(stream)
-	members, _ := in.Trust.Members(stream.Owner(mail.Outbox))
-	if held.Number >= orphan.Head.Number || !in.Ledger.Records.Passes(orphan, held) || len(members) == 0 {
-		return
+// orphanAfter returns the orphan that has a stream's next messages beyond a number, if any. An outbox's follow an inbox's.
+func (in *Inbox) orphanAfter(name mail.Stream, number uint64) *stream.Record {
+	if inbox := in.Repair.Orphans.OfStream(mail.Inbox, name); inbox.Head.Number > number {
+		return inbox
+	}
+	return in.Repair.Orphans.OfStream(mail.Outbox, name)
+}
+
+// nextOrphans returns the next few messages that the node has set aside, if they follow what a quorum's answers say that
+// the source holds.
+func (in *Inbox) nextOrphans(m *peer.Disowned, all *denials, roster quorum.Roster) []mail.Message {
+	held := all.held[roster.Witnesses()-1]
+	orphan := in.orphanAfter(m.Stream, held.Number)
+	if max(all.forked, all.closed) >= roster.Witnesses() || held.Number >= min(orphan.Head.Number, m.Position.Number) {
+		return nil
+	}
+	if orphan.Box == mail.Outbox && held.Number < orphan.Released.Number {
+		held = orphan.Released // the source meets a gap, and asks the destination for that receipt
+	}
+	if !in.Ledger.Records.Passes(orphan, held) {
+		return nil
 	}
 	orphan.Released = held
 	run, _ := in.Ledger.Bodies.Earliest(orphan, delivery.PieceBytes)
-	in.Env.Send(members[in.Env.Rand.IntN(len(members))].Contact, &peer.Resend{Messages: run[:min(len(run), peer.MaxResent)]})
+	return run[:min(len(run), peer.MaxResent)]
+}
+
+// handBack gives those to one of the source's members. The question may then be asked again at once, for the rest.
+func (in *Inbox) handBack(m *peer.Disowned, run []mail.Message) {
+	members, _ := in.Trust.Members(m.Stream.Owner(mail.Outbox))
+	if member, ok := in.Env.Pick(members); ok {
+		in.Env.Send(member, &peer.Resend{Messages: run})
+	}
+	delete(in.reclaims, reclaim{m.Stream, m.Position})
 }

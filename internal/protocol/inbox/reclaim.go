@@ -57,6 +57,13 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 	if !in.awaitsCertificate(a) {
 		return
 	}
+	if !in.orphanAfter(a.Stream, 0).Empty() { // a node without a seat can have no key admitted
+		in.Trust.Await(a.Key, in.Prover(a.Key, from), func() {
+			if in.Atlas.Attested(a) == nil {
+				in.Repair.Orphans.Settle(a.Stream, a.Position)
+			}
+		})
+	}
 	in.Trust.Admit(a.Key, in.Prover(a.Key, from), func() {
 		if err := in.Atlas.Storable(a); err != nil {
 			in.Env.Reject("certificate", err)
@@ -69,10 +76,15 @@ func (in *Inbox) Recertified(from quorum.PublicKey, m *peer.Recertified) {
 		in.translate(a)
 		in.Refill.certified(a)
 		in.Repair.Orphans.Reclaimed(a)
-		if in.Repair.Orphans.AwaitsReceipt(a.Stream) {
-			in.AskAgain(a.Stream.Recipient, a.Stream, a.Position)
-		}
+		in.seekReceipt(a.Stream, a.Position)
 	})
+}
+
+// seekReceipt asks a stream's destination for a receipt, if the node could then drop mail that it has set aside.
+func (in *Inbox) seekReceipt(name mail.Stream, position mail.Position) {
+	if in.Repair.Orphans.AwaitsReceipt(name) {
+		in.AskAgain(name.Recipient, name, position)
+	}
 }
 
 // Receipted takes the receipt for mail that this node had set aside when it left the recipient's section.

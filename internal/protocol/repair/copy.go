@@ -101,7 +101,7 @@ type Copy struct {
 	disputes    disputes                    // for the purpose CatchUp
 	skipped     int
 	skippedMail bool          // some of those were of unread mail that the ledger lacks, and may yet take
-	left        []stream.Slot // those of which it will never take more
+	left        []stream.Slot // those that the giver is to keep
 	sought      int           // how many of the others it has asked their sources about
 	compared    int
 	weight      int64
@@ -137,7 +137,8 @@ func (c *Copy) Whole() bool { return c.Complete() && c.skipped == 0 }
 // has Left.
 func (c *Copy) HasTheMail() bool { return c.Complete() && !c.skippedMail }
 
-// Left returns, in order, the inboxes with mail that their sources can never certify again.
+// Left returns, in order, the inboxes with mail that their sources can never certify again, and the outboxes with
+// accepted mail that it could not take.
 func (c *Copy) Left() []stream.Slot {
 	return slices.Compact(slices.SortedFunc(slices.Values(c.left), func(a, b stream.Slot) int { return bytes.Compare(a[:], b[:]) }))
 }
@@ -304,6 +305,9 @@ func (cs *Copies) take(c *Copy, pending []*want) (more bool, err error) {
 			err := cs.importer.settle(c, w)
 			if err != nil && !c.skips(w, err) {
 				return false, err
+			}
+			if err != nil && cs.importer.lacksAccepted(c, w) {
+				c.left = append(c.left, w.slot)
 			}
 			lacking := err != nil && (cs.importer.lacksMail(w) || cs.importer.lacksReadMail(c, w))
 			if !lacking {

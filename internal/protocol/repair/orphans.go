@@ -24,6 +24,10 @@ import (
 // Then it stays an orphan wherever the node goes, and nobody waits for it. The node hands it back to a source that has
 // only forgotten it, and otherwise only a salvage reads it. So mail that the node has witnessed is an orphan too for as
 // long as its section has it only unverified.
+//
+// Accepted mail that the section lacks is an orphan likewise. The node hands it back as its sender would, so the section
+// asks the destination for any receipt that it lacks. It keeps that mail until it has seen the receipt, or has handed
+// it on.
 
 const (
 	// orphanBatch is how many of them are looked at in one turn.
@@ -39,10 +43,12 @@ type Orphans struct {
 	hooks      *Hooks
 	quarantine *Quarantine
 
-	next       merkle.Key // the orphan at which reclaim goes on
+	next       merkle.Key // the orphan at which Reclaim goes on
 	reclaiming env.Timer
 	// recertified is how far the sources of some inboxes have lately certified them again.
 	recertified map[stream.Slot]mail.Position
+	// settled has the heads of the orphans that need not be handed back.
+	settled map[stream.Slot]mail.Position
 	// abandoned has the heads of offered inboxes that their sources cannot certify again, with the number up to which
 	// they can.
 	abandoned map[offer]uint64
@@ -66,10 +72,13 @@ type offer struct {
 
 var orphansKey = kv.Key(kv.Self, []byte("orphans"))
 
-// orphaned reports whether a box has unread mail, on evidence that was live, beyond another record of it. That one's
-// unverified mail may be a forged rival.
+// orphaned reports whether a box has promised mail beyond another record of it. For an outbox that is accepted mail.
+// For an inbox it is unread mail, on evidence that was live: the other's unverified mail may be a forged rival.
 func orphaned(box, other *stream.Summary) bool {
-	return box.Box == mail.Inbox && box.Witnessed().Number > max(box.Released.Number, other.Witnessed().Number)
+	if box.Box == mail.Outbox {
+		return box.Certified.Number > other.Head.Number && !other.Forked
+	}
+	return box.Witnessed().Number > max(box.Released.Number, other.Witnessed().Number)
 }
 
 // root returns the tree.
@@ -82,6 +91,7 @@ func (o *Orphans) root() (root quorum.Hash) {
 func (o *Orphans) setRoot(root quorum.Hash, err error) {
 	if err == nil && root == (quorum.Hash{}) {
 		o.env.Store.Delete(orphansKey)
+		o.settled = nil
 	} else if err == nil {
 		o.env.Store.Put(orphansKey, wire.Encode(&root))
 	}
@@ -92,7 +102,28 @@ func (o *Orphans) anyUnder(scope address.Prefix) bool {
 	return !o.trees.Compare(quorum.Hash{}, o.root(), stream.Range(scope), func(merkle.Difference) bool { return false })
 }
 
-// addTo returns a tree of mail under a prefix, with the orphans in place of the inboxes that lack them.
+// Returnable reports whether any may still depend on this node to reach its source.
+func (o *Orphans) Returnable() bool {
+	return !o.trees.Compare(quorum.Hash{}, o.root(), merkle.Everything, func(d merkle.Difference) bool {
+		record, _ := stream.ParseRecord(d.Key, d.To)
+		return o.settled[record.Slot()] == record.Head
+	})
+}
+
+// Settle notes that a stream's source needs no more of the orphans that end at a position: it has certified that, or can
+// never take them back.
+func (o *Orphans) Settle(name mail.Stream, head mail.Position) {
+	for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
+		if orphan := o.OfStream(box, name); !orphan.Empty() && orphan.Head == head {
+			if o.settled == nil {
+				o.settled = map[stream.Slot]mail.Position{}
+			}
+			o.settled[orphan.Slot()] = head
+		}
+	}
+}
+
+// addTo returns a tree of mail under a prefix, with the orphans in place of the boxes that lack them.
 func (o *Orphans) addTo(root quorum.Hash, scope address.Prefix) (quorum.Hash, error) {
 	var changes []merkle.Record
 	o.trees.Compare(quorum.Hash{}, o.root(), stream.Range(scope), func(d merkle.Difference) bool {
@@ -105,7 +136,13 @@ func (o *Orphans) addTo(root quorum.Hash, scope address.Prefix) (quorum.Hash, er
 	return o.trees.Update(root, changes)
 }
 
-// HandedOff is for a prefix whose section has taken the node's mail, but for some inboxes. Those are its only orphans
+var keptWarnings = [...]string{
+	mail.Outbox: "this node keeps mail that its former section had accepted, until that section can take it back",
+	mail.Inbox: "this node keeps mail that its source cannot certify again; " +
+		"unless the source takes it back, only a salvage at this node reads it",
+}
+
+// HandedOff is for a prefix whose section has taken the node's mail, but for some boxes. Those are its only orphans
 // there from now on.
 func (o *Orphans) HandedOff(scope address.Prefix, left []stream.Slot) {
 	var kept []merkle.Record
@@ -114,7 +151,7 @@ func (o *Orphans) HandedOff(scope address.Prefix, left []stream.Slot) {
 			return
 		}
 		if record := o.recordIn(o.root(), slot); !record.Empty() {
-			o.env.Log.Warn("this node keeps mail that its source cannot certify again; unless the source takes it back, only a salvage at this node reads it", "slot", slot)
+			o.env.Log.Warn(keptWarnings[record.Box], "slot", slot)
 			o.ledger.Bodies.Keep(record)
 			kept = append(kept, merkle.Record{Key: stream.KeyOf(slot), Value: wire.Encode(record)})
 		}
@@ -125,19 +162,20 @@ func (o *Orphans) HandedOff(scope address.Prefix, left []stream.Slot) {
 		o.setRoot(o.trees.Update(rest, kept))
 	}
 	if len(kept) > 0 {
-		o.reclaim() // which hands that mail back, though the node may be long without a seat
+		o.Reclaim() // which hands that mail back, though the node may be long without a seat
 	}
 }
 
-// OfStream returns the orphan of one stream, which may be empty.
-func (o *Orphans) OfStream(name mail.Stream) *stream.Record {
-	return o.recordIn(o.root(), stream.SlotOf(mail.Inbox, name))
+// OfStream returns the orphan of one box of a stream, which may be empty.
+func (o *Orphans) OfStream(box mail.Box, name mail.Stream) *stream.Record {
+	return o.recordIn(o.root(), stream.SlotOf(box, name))
 }
 
 // OfRecipient returns the orphans of one recipient, as far as they are few enough.
 func (o *Orphans) OfRecipient(recipient address.Address) (records []*stream.Record) {
 	o.trees.Compare(quorum.Hash{}, o.root(), stream.Range(recipient.Prefix(chain.MaxDepth)), func(d merkle.Difference) bool {
-		if record, _ := stream.ParseRecord(d.Key, d.To); record.Stream.Recipient == recipient && !record.Stream.IsRule() {
+		record, _ := stream.ParseRecord(d.Key, d.To)
+		if record.Box == mail.Inbox && record.Stream.Recipient == recipient && !record.Stream.IsRule() {
 			records = append(records, record)
 		}
 		return len(records) < maxSkipped
@@ -152,6 +190,9 @@ func (o *Orphans) setAside(live *stream.Entry, root *stream.Record) error {
 	}
 	record := live.Record()
 	record.Head, record.Unverified, record.Verified = live.Witnessed(), false, mail.Position{}
+	if live.Box == mail.Outbox {
+		record.Head = live.Certified
+	}
 	orphans, err := o.trees.Update(o.root(), []merkle.Record{{Key: stream.KeyOf(live.Slot()), Value: wire.Encode(record)}})
 	o.setRoot(orphans, err)
 	return err
@@ -165,15 +206,15 @@ func (o *Orphans) reclaimLater() {
 	}
 	o.env.Set(&o.reclaiming, o.env.Jitter(backgroundEvery), func() {
 		if o.based() && o.atlas.Settled() {
-			o.reclaim()
+			o.Reclaim()
 		}
 		o.reclaimLater()
 	})
 }
 
-// reclaim forgets some orphans that have come back, and asks the sources about the others. It goes on where it last
+// Reclaim forgets some orphans that have come back, and asks the sources about the others. It goes on where it last
 // stopped.
-func (o *Orphans) reclaim() {
+func (o *Orphans) Reclaim() {
 	var back []merkle.Record
 	count, within := 0, merkle.Everything
 	within.First, o.next = o.next, merkle.Key{}
@@ -184,7 +225,7 @@ func (o *Orphans) reclaim() {
 		}
 		record, _ := stream.ParseRecord(d.Key, d.To)
 		home := o.atlas.Seated() && o.atlas.Own().Prefix.Contains(record.Slot()) // so that others copy the box from this node
-		live := o.ledger.Get(mail.Inbox, record.Stream)
+		live := o.ledger.Get(record.Box, record.Stream)
 		if home && live.Witnessed().Number >= record.Head.Number && !o.inDoubt(live.Record(), o.env.Now) {
 			back = append(back, merkle.Record{Key: d.Key})
 		} else {
@@ -198,67 +239,26 @@ func (o *Orphans) reclaim() {
 	}
 }
 
-// AwaitsReceipt reports whether a stream has an orphan that its source has certified again, in another section's care.
-func (o *Orphans) AwaitsReceipt(name mail.Stream) bool {
-	orphan := o.OfStream(name)
+// awaitingReceipt returns the orphans of a stream that a receipt would make needless: its outbox, and an inbox in
+// another section's care that its source has certified again.
+func (o *Orphans) awaitingReceipt(name mail.Stream) []*stream.Record {
+	inbox, orphans := o.OfStream(mail.Inbox, name), []*stream.Record{o.OfStream(mail.Outbox, name)}
 	away := !o.atlas.Own().Prefix.Contains(name.Recipient)
-	return away && !orphan.Empty() && o.recertified[orphan.Slot()] == orphan.Head
+	if away && o.recertified[inbox.Slot()] == inbox.Head {
+		orphans = append(orphans, inbox)
+	}
+	return slices.DeleteFunc(orphans, (*stream.Record).Empty)
 }
 
-// Receipted forgets such an orphan, if a receipt that the caller has checked covers it.
+// AwaitsReceipt reports whether there are any.
+func (o *Orphans) AwaitsReceipt(name mail.Stream) bool { return len(o.awaitingReceipt(name)) > 0 }
+
+// Receipted forgets those that a receipt covers, which the caller has checked.
 func (o *Orphans) Receipted(receipt *mail.Attestation) {
-	if orphan := o.OfStream(receipt.Stream); o.AwaitsReceipt(receipt.Stream) && receipt.Position.Number >= orphan.Head.Number {
-		o.setRoot(o.trees.Update(o.root(), []merkle.Record{{Key: stream.KeyOf(orphan.Slot())}}))
-	}
-}
-
-// seek asks the source about an inbox that has been offered, and that could not be taken. It leaves one of which it has
-// all that the source can certify. It returns how far the source has lately certified the inbox again.
-func (o *Orphans) seek(c *Copy, w *want) (part mail.Position, asked bool) {
-	last, abandoned := o.abandoned[offer{w.slot, w.to.Head}]
-	if abandoned && last <= max(o.live(w).Witnessed().Number, w.to.Released.Number) {
-		c.left = append(c.left, w.slot)
-		return part, false
-	}
-	c.skippedMail, c.sought, o.sought = true, c.sought+1, o.env.Now
-	if c.sought <= offerQuestions {
-		o.hooks.Question(w.to.Stream, w.to.Head)
-	} else {
-		o.hooks.Reclaim(w.to.Stream, w.to.Head)
-	}
-	return o.recertified[w.slot], true
-}
-
-// Abandoned takes the word of a quorum of a stream's source that it cannot certify a position, nor any of that chain
-// beyond a number.
-func (o *Orphans) Abandoned(name mail.Stream, head mail.Position, beyond uint64) {
-	if len(o.abandoned) >= maxSkipped || o.abandoned == nil {
-		o.abandoned = map[offer]uint64{}
-	}
-	o.abandoned[offer{stream.SlotOf(mail.Inbox, name), head}] = beyond
-}
-
-// lacksReadMail reports whether an offered inbox has come further than the ledger's, with mail that has been read.
-// Nobody is owed that mail, but its stream's next message would wait for it.
-func (im *importer) lacksReadMail(c *Copy, w *want) bool {
-	if !c.Stale || w.entry != nil || w.to.Box != mail.Inbox {
-		return false
-	}
-	ended := w.to.IsTally() || im.ledger.Forgotten(mail.Inbox, w.to.Stream)
-	return !ended && w.to.Witnessed().Number > im.live(w).Head.Number
-}
-
-// takePart seeks an inbox that has been offered, and copies as much as its source has certified again, if that is only
-// a part.
-func (im *importer) takePart(c *Copy, w *want) {
-	certified, asked := im.orphans.seek(c, w)
-	if !asked {
-		return
-	}
-	part := *w.to
-	part.Head = certified
-	if number := part.Head.Number; number < w.to.Head.Number && number >= part.Released.Number && number > im.live(w).Head.Number {
-		_ = im.settle(c, &want{slot: w.slot, from: w.from, to: &part, next: part.Head}) // the whole is lacking in any case
+	for _, orphan := range o.awaitingReceipt(receipt.Stream) {
+		if receipt.Position.Number >= orphan.Head.Number {
+			o.setRoot(o.trees.Update(o.root(), []merkle.Record{{Key: stream.KeyOf(orphan.Slot())}}))
+		}
 	}
 }
 

@@ -85,6 +85,8 @@ func (l *Leaver) Obstacle(detector *health.Detector) string {
 	switch t, listed := l.term, l.standing.Listed(); {
 	case !listed && l.giver.Owes():
 		return "it holds unread mail, and waits until a quorum of its section has that"
+	case !listed && l.giver.HandingBack():
+		return "it holds mail that its section has lost, and waits until the senders' sections have taken that back"
 	case !listed && !l.search.over:
 		return fmt.Sprintf("its disk may not know where it sits, so it asks each section, and waits for section %v",
 			l.search.section())
@@ -164,6 +166,11 @@ func (l *Leaver) finish() {
 	case l.giver.Owes():
 		l.giver.Offer()
 		if l.inquiryDue() {
+			l.trust.Poll(l.atlas.Home(), nil)
+		}
+	case l.giver.HandingBack():
+		if l.inquiryDue() {
+			l.giver.HandBack()
 			l.trust.Poll(l.atlas.Home(), nil)
 		}
 	case s.Placed && (l.joiner.mayBeAdmitted() || l.atlas.Own().Census == nil):
