@@ -25,9 +25,13 @@ type Headcount struct {
 }
 
 // Short reports whether members are down, and too many for a quorum.
-func (h Headcount) Short() bool { return call.Headcount(h).Short() }
+func (h Headcount) Short() bool { return h.count().Short() }
 
-func (h Headcount) String() string { return call.Headcount(h).String() }
+func (h Headcount) String() string { return h.count().String() }
+
+func (h Headcount) count() call.Headcount {
+	return call.Headcount{Up: h.Up, Members: h.Members, Needed: h.Needed}
+}
 
 // Headcount pings every member of the section that holds an address. A member that offers no API counts as up.
 func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
@@ -54,9 +55,12 @@ func (o *operators) survey(anchor *Node) (*survey.Survey, []*survey.Finding) {
 }
 
 // rescue does what the command does at one anchor, and reports whether it has found any section stopped.
-func (o *operators) rescue(anchor *Node) bool {
+func (o *operators) rescue(anchor *Node) bool { return o.rescueTrusting(anchor, anchor) }
+
+// rescueTrusting is rescue with --node.
+func (o *operators) rescueTrusting(anchor, trusted *Node) bool {
 	began := o.Now()
-	taken, findings := o.survey(anchor)
+	taken, findings := o.survey(trusted)
 	for _, f := range findings {
 		o.t.Log(o.now.Round(time.Second), anchor, "finds", f.Ref, f.Cause)
 		if o.seen[f.Cause] = true; !f.Rescuable() {
@@ -338,4 +342,28 @@ func TestOperatorsCureASectionWhoseMembersRestartWhileTheySign(t *testing.T) {
 			o.cure(survey.Waiting, 3, 0)
 		})
 	}
+}
+
+func TestThreeAnchorsReturnToAStoppedNetwork(t *testing.T) {
+	t.Parallel()
+	o := newOperators(t, placements[2])
+	fellows := o.ordinary("00")
+	away := o.PowerOff(o.anchors[:3]...)
+	o.hours(2)
+	o.exchange(Deadline)
+	o.Run(10 * time.Second) // so that every member has all the mail
+	crashAll(fellows[:3])
+	off := o.PowerOff(o.Nodes()...)
+	o.hours(8)
+	off.Heal()
+	away.Heal()
+	o.hours(1)
+	_, findings := o.survey(o.anchors[0])
+	disputed := slices.ContainsFunc(findings, func(f *survey.Finding) bool { return f.Cause == survey.Disputed })
+	knownbug.Expect(t, "HG89", "disputed", knownbug.If(disputed, "a section is disputed"))
+	for _, anchor := range o.anchors[:3] {
+		o.rescueTrusting(anchor, o.anchors[3])
+	}
+	o.exchange(3*time.Minute + o.Network.Params.Lifetime)
+	o.demandHealth()
 }

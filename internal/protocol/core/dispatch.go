@@ -332,6 +332,7 @@ func (n *node) status() call.Status {
 		Revision: *n.env.Net.Latest(), RivalRevisions: n.atlas.RivalRevisions(), Wire: wire.Version, Admission: n.applicant.Progress(),
 	}
 	status.Awaited, status.AwaitedAnchors = n.membership.Awaited(), n.issuer.Awaited()
+	status.Recovering = n.membership.Health.Recovering()
 	status.Unconfirmed = n.membership.Recovery.KeyCheck.Unconfirmed()
 	if own.Census != nil {
 		status.Census, status.Moves = *own.Census, n.directory.Of(own.Members)

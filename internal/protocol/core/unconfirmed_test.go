@@ -155,3 +155,17 @@ func TestARestoredSectionTakesTheWordOfNoFewerThanANeighboursQuorum(t *testing.T
 	w.run(time.Minute)
 	w.mustHaveKey(far, latest)
 }
+
+func TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes(t *testing.T) {
+	t.Parallel()
+	w := restoringNetwork(t, 1, 7)
+	rest := w.nodes[:6]
+	stop(w.nodes)
+	w.startAll(rest)
+	w.run(time.Minute)
+	status := w.status(rest[0])
+	knownbug.Expect(t, "HG74", "catching-up", knownbug.If(status.Stage != call.Member, "%s", status.Stage))
+	w.rescueUnconfirmed(rest)
+	w.run(10 * time.Second)
+	w.mustBeMembers(rest, status.Ref.Prefix)
+}

@@ -38,6 +38,7 @@ type Detector struct {
 	heard      time.Time // when any peer last was
 	isolated   time.Time // when this node last failed to hear a quorum
 	alarmed    time.Time // when it last told the members of a missing peer
+	short      time.Time // since when too few members have been both up and serving, or zero
 	loggedDown int       // how many members were down when that was last logged
 }
 
@@ -54,6 +55,7 @@ type watched struct {
 
 	skewed bool          // by the stamp on its last probe, so it refuses honest birth times
 	unable bool          // to sign, by its own account in its last Hello
+	halted bool          // it did not serve under this term's key, by its last Hello
 	idle   time.Duration // for how long it has been unable while this node served
 }
 
@@ -77,8 +79,9 @@ func (d *Detector) Follow(peers []chain.Node) {
 		d.queue = slices.Insert(d.queue, d.env.Rand.IntN(len(d.queue)+1), d.peers[key])
 	}
 	for _, node := range peers {
-		d.peers[node.Key].Contact = node.Contact
+		d.peers[node.Key].Contact, d.peers[node.Key].halted = node.Contact, false
 	}
+	d.short = time.Time{}
 	for _, w := range removed {
 		d.env.Stop(&w.retry)
 	}
@@ -210,6 +213,7 @@ func (d *Detector) noteHello(from *watched, hello *peer.Hello) {
 		from.skewed = Skewed(d.env, hello)
 	}
 	from.unable = !hello.Able || from.skewed || hello.Head.Generation < d.term.Generation
+	from.halted = !hello.Serving || !hello.Able
 	if !from.unable {
 		from.idle = 0
 	}

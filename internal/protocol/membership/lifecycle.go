@@ -152,11 +152,11 @@ func (m *Membership) adopt() {
 	m.env.Set(&m.stranded, recovery.StrandedAfter, m.catchUp)
 }
 
-// witness keeps a section readable that has lost its quorum. The node has synced with enough members to meet
+// witness keeps a section readable that has lost its quorum. The node and those that it has copied meet
 // every quorum, though not to be sure that one of those is honest and remembers. It signs toward no receipt.
 func (m *Membership) witness() {
 	t := m.term
-	enough := t.Member && m.Recovery.CatchUp.Copied() >= t.Roster.Witnesses()
+	enough := t.Member && 1+m.Recovery.CatchUp.Copied() >= t.Roster.Witnesses()
 	open := !m.standing.RolledBack && m.standing.Frozen == nil && t.Link == nil
 	if enough && open && !m.atlas.Witnessing() {
 		m.atlas.Witness()

@@ -195,6 +195,7 @@ func (m *Membership) EndTurn() {
 // patrol runs once a beat of the failure detector.
 func (m *Membership) patrol() {
 	m.env.Set(&m.beat, m.Health.Beat(), m.patrol)
+	m.Health.CheckSigners()
 	m.Health.LogHeadcount()
 	m.logAwaited()
 	m.Pads.ask()

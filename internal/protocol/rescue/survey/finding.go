@@ -353,7 +353,8 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 		return up + ", but too few of them serve", "none: `lanternet status` at each member says what it waits for", ""
 	case Disputed:
 		return "its members disagree on which key is theirs",
-			"none: find out which branch is real, and name a node on it to `lanternet checkpoint`", ""
+			"if your anchor was away, give --node one that stayed and that you trust; " +
+				"otherwise find out which branch is real, and name a node on it to `lanternet checkpoint`", ""
 	case Silent:
 	}
 	return "no member that holds its state answers", "none: start at least one such member", ""
