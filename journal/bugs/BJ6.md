@@ -14,8 +14,11 @@ Unless its size is one more than a multiple of three, it takes two restarts to s
 
 Nor does it help to go on and abstain: five honest members of seven are a quorum only with the one that is in doubt.
 
-**Test.** `TestASectionOutlivesASilentThirdAndOneRestart`, which is expected to fail.
+**With lost disks, one dead member is enough.** An independent test on real processes stopped a section of 25 with one dead and eight empty disks, also under 626e01b6. A member that knows of its rollback helps to close the key only after it has heard all the others.
+The argument above does not cover that. The rule allows for a hostile third beside any number of rollbacks, where the assumptions bound both together by a minority. So it could perhaps spare four of 25. That needs a search of the models first, and has not been tried.
+
+**Test.** `TestASectionOutlivesASilentThirdAndOneRestart` and `TestASectionOutlivesOneDeathAndAThirdOfItsDisks` are expected to fail.
 
 **Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
 
-**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.
+**Known issue.** If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One dead member is enough if it and those that return with old or empty disks are over a third. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost.

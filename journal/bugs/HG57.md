@@ -8,9 +8,9 @@ State: open.
 
 **Cause.** A branch from an expired key needs a checkpoint, or two trails by separate ways, and only one way was left. Sections renew their tables' entries before those expire. But their turns took at least 10 s, and an entry fell due only two renewals before its end.
 
-**Fix.** In part. An entry falls due with at least a third of its life left, and a life has at least 24 turns. Default networks are unchanged. In a test of a few nodes, keys of 48 s now stay live, and keys of 30 s do not always. On real processes the first case still failed, in one run on an overloaded machine.
+**Fix.** In part. An entry falls due with at least a third of its life left, and a life has at least 24 turns. Default networks are unchanged. In a test of a few nodes, keys of 48 s now stay live, and keys of 30 s do not always. On the real processes of an overloaded machine, the first case passed in one run of two. A busy node skips its turn, which may be why.
 
 Sections that hold no live key of each other still wait, as at their first contact, or after an outage of two hours. To take one trail would let a single captured section pass off a false branch, which [two trails](../security-analysis.md#two-trails) are there to prevent.
 Among four sections there is no third way. Among more, a detour would need a trail to lead away from its target, which every verifier refuses.
 
-**Test.** `TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore` is expected to fail, and `TestOpenBugs/HG57` may. `TestHealthySectionsKeepEachOthersKeysBesideADarkOneWithNoAnchor` is for the fix.
+**Test.** `TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore` is expected to fail. It replaces the script for real processes, which now has either outcome. `TestHealthySectionsKeepEachOthersKeysBesideADarkOneWithNoAnchor` is for the fix.

@@ -49,7 +49,6 @@ var scripts = []script{
 	fixed("Rescue_untrusted"),
 	fixed("Rescue_waiting"),
 	fixed("LO27"),
-	{bugID: "HG57", symptom: `between two healthy sections has not arrived`},
 	fixed("HG72"),
 	fixed("LO68"),
 	fixed("WA46"),

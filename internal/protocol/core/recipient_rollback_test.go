@@ -227,8 +227,12 @@ func TestAStrangerHandsInManyMegabytes(t *testing.T) {
 			w.run(30 * time.Minute)
 			w.pass, far[0].host = nil, quota.HostOf("192.0.2.1:7420")
 			w.startUnder(far[0], s.stream.Owner(mail.Outbox).Prefix(1))
-			if w.run(time.Minute); w.recordedAt(far[1:], &s) < seats-1 {
+			members := append([]*node{newcomer}, far[1:]...)
+			if w.run(time.Minute); w.recordedAt(members, &s) < seats-1 {
 				t.Error("the mail has not come back")
+			}
+			if w.run(5 * time.Minute); w.recordedAt(members, &s) < seats {
+				t.Error("the mail has not reached every member")
 			}
 		})
 	}
