@@ -36,7 +36,7 @@ The table has the seconds that its accepted mail took, with a third of both sect
 
 So a turn now asks for up to four at width 6, or for ten with all but one at width 3. Those need no leave, or an outage would use up the budget before the healing.
 In `partition.json` that costs 3% more CPU during the cut, and 0.4% after it. The slowest receipt after the healing took 13.5 s, and not 12.6.
-Silent members can still block width 3 by luck, and all holders draw the same nodes for a minute. More than ten destinations are [DN1](bugs/DN1.md).
+Silent members can still block width 3 by luck, and all holders draw the same nodes for a minute. The bound of ten was [later removed](bugs/DN1.md).
 
 ## Not built
 
@@ -57,3 +57,4 @@ A hostile relay could always give that answer, so nothing new rests on it.
 | Ends of handshakes a second | 2,298, 1,411 | 3,492, 1,650 | 3,916, 3,516 |
 
 A listing is doubted after 15 s, and an unchanged census does not renew it. So in a longer outage the wide questions return from each member's third turn, at the old rate.
+A census that brings no receipt is [now confirmed](bugs/OC1.md) by one question of width 3.

@@ -1,6 +1,6 @@
 # DN1. Dozens of dark sections hide a destination that lies behind a hostile leader
 
-State: open.
+State: fixed.
 
 **Found by.** A review of [the searches](../dark-sections.md).
 
@@ -8,8 +8,8 @@ State: open.
 
 **Cause.** A destination whose narrow questions a leader drops looks like a dark one. A turn asks again for ten destinations, so with more of them only some holders find the live one.
 
-**Fix.** None. A higher bound costs every partition more. Relays that search for themselves would remove the cause.
+**Fix.** The bound is gone. A turn asks again at width 3 for every destination that has accepted mail. The message above now takes 18 s.
 
-**Test.** `TestAnyNumberOfDarkSectionsHideNoDestination`, in `internal/protocol/core`, is expected to fail.
+**Test.** `TestAnyNumberOfDarkSectionsHideNoDestination`, in `internal/protocol/core`.
 
-**Known issue.** If a section holds accepted mail for dozens of sections that are cut off, and a hostile leader lies on the way to another, mail for that one can take over 30 s. Nothing is lost.
+**Cost.** Nine frames a hop, in each turn, for each dark destination beyond ten. A turn has at most 256. With half of 36 sections cut off that was [under 2% more frames](OC1.md). It was not measured with thousands of sections, where a source has more destinations.

@@ -12,11 +12,11 @@ func darkBugs() []mutant {
 		inPackage("protocol/core", "OneOfferForEachDarkSection"), "turns cost",
 	}, {
 		"dark: a turn widens only one search", "internal/protocol/outbox/search.go",
-		"maxWidened = 4, 10", "maxWidened = 4, 1",
+		"for i, d := range deliveries {", "for i, d := range deliveries[:min(len(deliveries), 1)] {",
 		inPackage("protocol/core", "BehindAHostileLeader"), "the message took",
 	}, {
 		"dark: a lone search is no wider", "internal/protocol/outbox/search.go",
-		"effort = trust.Widest", "effort = trust.Guarded",
+		"\t\t\teffort = trust.Widest", "effort = trust.Guarded",
 		inPackage("protocol/core", "OnlyTheWidestQuestion"), "missing after 30 s",
 	}}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/quorum"
@@ -76,5 +75,7 @@ func TestAnyNumberOfDarkSectionsHideNoDestination(t *testing.T) {
 	}
 	t.Parallel()
 	took := newRealNetwork(t, 6, 1).besideDarkSections(56, 0)
-	knownbug.Expect(t, "DN1", "took", knownbug.If(took > 30*time.Second, "the message took %v", took))
+	if t.Log("the message took", took); took > 30*time.Second {
+		t.Errorf("the message took %v", took)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -20,6 +19,7 @@ type turnover struct {
 	leader  *node                       // of the source
 	past    []call.Status               // three live keys of the destination, all of whose members have left
 	trails  map[chain.Ref][]chain.Vouch // to those keys, as the relay has kept them
+	races   bool                        // a wide question gets a past census too, ahead of the true one
 	answers []func()                    // to be given outside any machine's turn
 }
 
@@ -74,6 +74,7 @@ func (w *turnover) timeToReceipt(meddle func(time.Duration)) time.Duration {
 		w.answers = nil
 	}
 	w.must("the message", w.outcome(id))
+	w.Log("the message took", w.now.Sub(began))
 	return w.now.Sub(began)
 }
 
@@ -108,17 +109,18 @@ func (w *turnover) besideRelay(lies bool) time.Duration {
 	relay, given := w.nodes[3*seats], map[*node]int{}
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 		packet, ok := m.(*peer.Packet)
+		raced := ok && w.races && packet.Attempt > 0 && slices.Contains(w.source, from)
 		switch {
 		case !ok || len(packet.Body) == 0:
 			return true
 		case from == w.leader:
 			return false
-		case to != relay.Key:
+		case to != relay.Key && !raced:
 			return packet.Lane == 0 // or it would depend on the lane that an offer draws
 		}
 		w.send(to, from.Key, &peer.Confirm{Leader: to})
 		ask, asks := peer.DecodeAs[*peer.Ask](packet.Body)
-		if !asks || !lies || packet.Attempt > 0 {
+		if !asks || !lies || packet.Attempt > 0 && !raced {
 			return asks
 		}
 		key := w.past[min(given[from], len(w.past)-1)]
@@ -128,7 +130,9 @@ func (w *turnover) besideRelay(lies bool) time.Duration {
 			tell.Census = &key.Census
 			answer := &peer.Answer{Packet: packet.ID(w.Network), Cargo: peer.Cargo{Body: peer.Encode(tell)}}
 			answer.Subject, answer.Trail = &key.Ref, w.trails[key.Ref]
-			w.send(to, from.Key, answer)
+			if w.send(to, from.Key, answer); raced {
+				w.send(from.Key, to, packet)
+			}
 		})
 		return false
 	}
@@ -144,16 +148,17 @@ func TestPastCensusesInTurnMakeNoMailLate(t *testing.T) {
 	for name, timeBeside := range map[string]func(*turnover, bool) time.Duration{
 		"leader": (*turnover).besideLeader,
 		"relay":  (*turnover).besideRelay,
+		"relay that answers wide questions first": func(w *turnover, lies bool) time.Duration {
+			w.races = true
+			return w.besideRelay(lies)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if took := timeBeside(newTurnover(t), false); took > 10*time.Second {
 				t.Errorf("without a lie the message took %v", took)
 			}
-			took := timeBeside(newTurnover(t), true)
-			if name == "relay" {
-				knownbug.Expect(t, "OC1", "took", knownbug.If(took > 30*time.Second, "the message took %v", took))
-			} else if took > 10*time.Second {
+			if took := timeBeside(newTurnover(t), true); took > 10*time.Second {
 				t.Errorf("the message took %v", took)
 			}
 		})

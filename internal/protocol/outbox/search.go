@@ -6,23 +6,23 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 )
 
 // An offer goes straight to a member of its destination, so the source must first search for the members.
 //
 // A search belongs to a destination, however much mail waits for it. Only the coordinator's goes on through silence.
-// Another member asks once in its turn, by the leaders, and then once more round them. So an outage costs each turn one
-// narrow packet for each dark section and about one of the widest in all, and its end wakes no crowd.
+// Another member asks once in its turn, by the leaders, and then once more round them. So an outage costs each turn
+// a narrow packet and one of width three for each dark section, and about one of the widest in all. Its end wakes no crowd.
 
 const (
 	// A destination's members are asked for again once a delivery has been stuck for staleAfter timeouts.
 	staleAfter = 4
 	// A search that goes on through silence is begun only this often.
 	relocateEvery = 15 * time.Second
-	// A hop costs the square of its width. So maxGuarded guarded questions cost about as much as one of the widest,
-	// and so do maxWidened of which only the first is guarded.
-	maxGuarded, maxWidened = 4, 10
+	// A hop costs the square of its width. So maxGuarded guarded questions cost about as much as one of the widest.
+	maxGuarded = 4
 )
 
 // search is that for one destination.
@@ -161,22 +161,44 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	if relocated && len(waiting) > 0 {
 		dp.again.Earn(dp.Env.Now, 2)
 	}
-	for _, d := range waiting {
-		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn
-		if due && dp.pending.alive(d) && d.held > 0 {
-			dp.offer(d, nil)
-		}
+	dp.offerAll(waiting)
+	if len(waiting) > 0 {
+		dp.Env.Set(new(env.Timer), 2*dp.Env.Timeout(), func() { dp.confirm(waiting, relocated) })
 	}
 	if widened {
 		dp.Env.Set(&dp.widening, dp.Env.Timeout(), dp.guardSearches)
 	}
 }
 
+func (dp *dispatcher) offerAll(waiting []*pendingDelivery) {
+	for _, d := range waiting {
+		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn
+		if due && dp.pending.alive(d) && d.held > 0 {
+			dp.offer(d, nil)
+		}
+	}
+}
+
+// confirm asks round the relays' leaders if the members that were found have given no receipt, since any relay can give
+// the census of a past key. The neighbour of a dark section answers for it too, so a first census gets the cheapest question.
+func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
+	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return dp.pending.alive(d) && d.held > 0 })
+	if i < 0 || dp.Env.Lagging() {
+		return
+	}
+	recipient, effort := offered[i].stream.Recipient, trust.Wide
+	if relocated {
+		effort = trust.Widest
+	}
+	dp.Relay.Allow(recipient, int(effort))
+	dp.Trust.Confirm(recipient, effort, func() { dp.offerAll(offered) })
+}
+
 // widenSearches asks again for the destinations of this member's turn. One that lies behind a hostile leader looks just
 // like a dark one, so each that has accepted mail is asked for. A lone search is wide enough to pass any hostile third.
 func (dp *dispatcher) widenSearches() {
 	deliveries, sought := dp.unwidened()
-	for i, d := range deliveries[:min(len(deliveries), maxWidened)] {
+	for i, d := range deliveries {
 		effort := trust.Wide
 		switch {
 		case i > 0 && !d.kept:

@@ -32,8 +32,9 @@ type location struct {
 	place    address.Address
 	effort   Effort
 	since    time.Time
-	attempts int // its own, since anyone can keep the fetch that it joins going with a made-up key
-	wide     int // the attempt as which its question is routed, if not zero
+	attempts int  // its own, since anyone can keep the fetch that it joins going with a made-up key
+	wide     int  // the attempt as which its question is routed, if not zero
+	listens  bool // to all the answers to that question, and asks no other
 	wanted   func() bool
 	then     func()
 }
@@ -50,6 +51,9 @@ func (fr *fetcher) searchWhile(wanted func() bool, place address.Address, effort
 func (fr *fetcher) locate(l *location) {
 	l.attempts++
 	fr.need(want{place: l.place, scope: fr.atlas.Head(l.place).Prefix, census: true, wide: l.wide}, func(f *fetch) {
+		if l.listens && len(f.ended) < maxWants {
+			f.ended = append(f.ended, l)
+		}
 		switch {
 		case fr.located(l):
 			l.then()
@@ -80,7 +84,7 @@ func (fr *fetcher) toldLate(f *fetch, m *peer.Tell) {
 		return
 	}
 	ended := f.ended
-	f.ended = slices.DeleteFunc(slices.Clone(ended), fr.located)
+	f.ended = slices.DeleteFunc(slices.Clone(ended), func(l *location) bool { return fr.located(l) && !l.listens })
 	for _, l := range ended {
 		if fr.located(l) {
 			l.then()

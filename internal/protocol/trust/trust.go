@@ -120,6 +120,13 @@ func (t *Trust) LocateWith(place address.Address, effort Effort, wanted func() b
 	t.fetcher.searchWhile(wanted, place, effort, then)
 }
 
+// Confirm asks once, at the width of an effort, whether the listed members at an address are the latest.
+// It runs then for each later census that comes, since a liar may answer first.
+func (t *Trust) Confirm(place address.Address, effort Effort, then func()) {
+	never := func() bool { return false }
+	t.fetcher.locate(&location{place: place, since: t.env.Now, wide: int(effort), listens: true, wanted: never, then: then})
+}
+
 // Needed reports whether the section may still depend on this node's copy of its history.
 func (t *Trust) Needed() bool { return t.History.needed() }
 
