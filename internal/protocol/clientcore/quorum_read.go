@@ -141,8 +141,21 @@ func (c *quorumRead) retryAfter(took time.Duration) {
 		wait = max(wait, min(c.m.section.busyFor(), leastWait))
 		c.m.section.refreshSoon() // the section may have moved on
 	}
-	c.m.set(new(timer.Timer), &c.scope, c.m.jitter(wait), c.round)
+	c.roundAfter(c.m.jitter(wait))
 	c.pause = min(2*c.pause, mostReadPause)
+}
+
+// roundAfter starts the next round after a pause. A long one ends early under a new key, since the answers may have been
+// useless only because the last key was sealed.
+func (c *quorumRead) roundAfter(wait time.Duration) {
+	step := min(wait, mostReadPause)
+	c.m.set(new(timer.Timer), &c.scope, step, func() {
+		if step < wait && c.question.Key == c.m.section.key.Ref {
+			c.roundAfter(wait - step)
+		} else {
+			c.round()
+		}
+	})
 }
 
 // overdue calls two more members, or one if over a third have open calls, since one of those is honest.
