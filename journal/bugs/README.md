@@ -70,15 +70,12 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HG86](HG86.md): Mail that a section with founders accepted under 626e01b6 waits after the upgrade until that section has a quorum. Nothing is lost. (`TestMailAcceptedOnAFoundersSumLeavesWithoutAQuorum`)
 - [RB9](RB9.md): If over half of a recipient's section loses mail, and after a long outage at most a third of the sender's section remembers its receipt, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAGapIsPassedThoughFewRememberTheReceipt`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
-- [SD3](SD3.md): In rare simulated runs a section stays sealed for over 30 s after an outage. No mail was seen to be lost. (`make campaign`, rarely)
 - [SD4](SD4.md): If hostile members lead three handovers in a row, and only renew the key, a newcomer waits another ten minutes. No mail waits for that. (`TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch`)
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail`)
 - [SD2](SD2.md): Each hostile leader of a handover holds up its section's mail for 2.2 s. If over a dozen lead in a row across the two halves of a merge, or fewer just after a slow restart, mail takes over 30 s. Nothing is lost. (`TestHostileLeadersOfBothHalvesOfAMergeMakeNoMailLate`)
-- [DN1](DN1.md): If a section holds accepted mail for dozens of sections that are cut off, and a hostile leader lies on the way to another, mail for that one can take over 30 s. Nothing is lost. (`TestAnyNumberOfDarkSectionsHideNoDestination`)
-- [OC1](OC1.md): If a distant section has replaced all its members within a key's life, a hostile leader at the source and a hostile relay can delay mail for it by about 16 s for each past census. Nothing is lost. (`TestPastCensusesInTurnMakeNoMailLate`)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
-- [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. No fix has been tried. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
+- [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
 - [K45](K45.md): On full machines a crowd can have an honest leader passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. No fix has been tried. (`former_demands_test.go`)
 - [LA1](LA1.md): Two hostile members together can make the nodes on a route carry a few hundred copies of each junk packet that they send, of up to 128 KiB, which can slow mail there. One alone cannot. (`TestTwoMembersCannotSendAnyNumberOfWidePackets`)
 
@@ -97,4 +94,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## In the tests
 
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Five open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Four open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
