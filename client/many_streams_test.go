@@ -17,7 +17,6 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -307,6 +306,6 @@ func TestTheLargestSubscriptionCrossesASlowLine(t *testing.T) {
 		next, stop := iter.Pull2(remote.New(w, w.members(bob())[0].url).Read(w.within(5*time.Minute), request))
 		defer stop()
 		_, err, _ := next()
-		knownbug.Expect(w.T, "HG66", "EOF|closed", err)
+		w.check(err)
 	})
 }

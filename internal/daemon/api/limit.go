@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,8 +31,6 @@ const (
 	// callCost and connectionCost are charged for goroutines and buffers.
 	callCost       = 16 << 10
 	connectionCost = 32 << 10
-	// transferTime is how long a client may take to send a request, or to take a response.
-	transferTime = 30 * time.Second
 	// lastWords is how long an evicted call has to say why it ends.
 	lastWords = 100 * time.Millisecond
 	// A response under smallResponse is covered by callCost.
@@ -210,7 +209,7 @@ func (g *Guard) limit(next http.Handler) http.Handler {
 		ctx, end := context.WithCancelCause(r.Context())
 		defer end(nil)
 		m := &meter{
-			ResponseWriter: w, control: http.NewResponseController(w), body: r.Body,
+			ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, Closer: r.Body,
 			lease: g.leaseFor(r), mail: carriesMail(r.URL.Path),
 		}
 		m.hold.Evicted = func() {
@@ -232,9 +231,10 @@ func (g *Guard) limit(next http.Handler) http.Handler {
 // meter charges one call for its request until it ends, and for each response until it is taken.
 type meter struct {
 	http.ResponseWriter
+	io.Closer // of the request
 	lease
 	control *http.ResponseController
-	body    io.ReadCloser
+	body    io.Reader
 	mail    bool
 	read    int
 
@@ -254,7 +254,10 @@ func (m *meter) admit(ctx context.Context, r *http.Request) error {
 		return errBusy()
 	}
 	if r.Method == http.MethodPost {
-		m.deadline(m.control.SetReadDeadline, time.Now().Add(transferTime))
+		m.body = pace(m.body, func(at time.Time) error {
+			m.deadline(m.control.SetReadDeadline, at)
+			return nil
+		})
 	}
 	return nil
 }
@@ -309,8 +312,6 @@ func (m *meter) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (m *meter) Close() error { return m.body.Close() }
-
 func (m *meter) Write(p []byte) (int, error) {
 	if !m.mail {
 		m.charge(quota.Bytes(len(p)))
@@ -322,9 +323,17 @@ func (m *meter) Write(p []byte) (int, error) {
 		panic(http.ErrAbortHandler) // half a response is out, so there is no way left to say why
 	}
 	defer m.give(m.cost(len(p)))
-	m.deadline(m.control.SetWriteDeadline, time.Now().Add(transferTime))
 	defer m.deadline(m.control.SetWriteDeadline, time.Time{})
-	return m.ResponseWriter.Write(p)
+	written := 0
+	for chunk := range slices.Chunk(p, transferBytes) {
+		m.deadline(m.control.SetWriteDeadline, time.Now().Add(transferTime))
+		n, err := m.ResponseWriter.Write(chunk)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (m *meter) Flush() { _ = m.control.Flush() }

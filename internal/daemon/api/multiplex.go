@@ -154,8 +154,7 @@ func (c *multiplexed) receive(ctx context.Context, in io.Reader) error {
 
 func (c *multiplexed) readLarge(in io.Reader, length int, x *framedCall, frame *pb.ClientFrame) error {
 	defer context.AfterFunc(x.ctx, func() { _ = c.conn.Close() })() // half a frame cannot be skipped
-	_ = c.conn.SetReadDeadline(time.Now().Add(transferTime))        // if this fails, so does the reading
-	if err := mux.ReadFrame(in, length, frame); err != nil {
+	if err := mux.ReadFrame(pace(in, c.conn.SetReadDeadline), length, frame); err != nil {
 		return err
 	}
 	return c.conn.SetReadDeadline(time.Time{})

@@ -16,6 +16,9 @@ import (
 const (
 	// A node that has owed an answer for quietTime, and has said nothing at all, is pinged. After pingTime more it counts as gone.
 	quietTime, pingTime = 30 * time.Second, 15 * time.Second
+	// A node can answer nothing behind a request that is still on the line, where a byte may take byteTime.
+	// That is half of a line of 256 kbit/s.
+	byteTime = time.Second / 16_000
 	// idleTime is how long a connection is kept without calls.
 	idleTime = 2 * time.Minute
 	// Overhead is the room in a frame for all but its request or response.
@@ -58,6 +61,7 @@ type exchange struct {
 	id        uint64
 	progress  func(bytes int) // may be nil
 	sent      bool
+	leaving   time.Time // until when the request may be on the line, unless the node has answered it
 	ready     chan struct{}
 	responses [][]byte
 	end       error // nil until the node has ended the call
@@ -66,7 +70,7 @@ type exchange struct {
 }
 
 // begin adds a call to the connection to a node, which it starts if need be.
-func (p *Pool) begin(url string, progress func(int)) *exchange {
+func (p *Pool) begin(url string, requestBytes int, progress func(int)) *exchange {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.conns[url]
@@ -83,6 +87,9 @@ func (p *Pool) begin(url string, progress func(int)) *exchange {
 	c.expect()
 	c.last++
 	x := &exchange{conn: c, id: c.last, progress: progress, ready: make(chan struct{}, 1)}
+	if requestBytes > writeChunk {
+		x.leaving = time.Now().Add(time.Duration(requestBytes) * byteTime)
+	}
 	c.calls[x.id], c.unwanted = x, false
 	p.watchAddress(c)
 	return x
@@ -142,6 +149,8 @@ func (c *conn) check() {
 	silent := time.Since(c.expected)
 	switch {
 	case c.ctx.Err() != nil:
+	case c.uploading():
+		c.watch.Reset(pingTime)
 	case c.pinged:
 		c.fail(errSilent)
 	case len(c.calls) == 0 && time.Since(c.used) >= idleTime:
@@ -157,6 +166,15 @@ func (c *conn) check() {
 	}
 }
 
+func (c *conn) uploading() bool {
+	for _, x := range c.calls {
+		if time.Now().Before(x.leaving) {
+			return true
+		}
+	}
+	return false
+}
+
 // send queues the request, unless the call ends while a node that is not reading keeps it waiting.
 func (x *exchange) send(ctx context.Context, method string, request []byte) {
 	if x.sent = x.writer.awaitRoom(ctx, x.ctx.Done()); x.sent {
@@ -165,6 +183,7 @@ func (x *exchange) send(ctx context.Context, method string, request []byte) {
 }
 
 func (x *exchange) add(frame *pb.NodeFrame) error {
+	x.leaving = time.Time{}
 	if frame.Response != nil {
 		if x.untaken >= Window {
 			return fmt.Errorf("%w: the node has overrun a call's window", wire.ErrMalformed)

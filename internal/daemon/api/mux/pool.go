@@ -46,7 +46,7 @@ func (p *Pool) Call(ctx context.Context, url, method string, request []byte) ite
 			return
 		}
 		progress, _ := ctx.Value(progressKey{}).(func(int))
-		x := p.begin(url, progress)
+		x := p.begin(url, len(request), progress)
 		defer x.finish()
 		x.send(ctx, method, request)
 		for {

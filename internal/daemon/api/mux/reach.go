@@ -30,7 +30,7 @@ func (p *Pool) Connected(url string) bool {
 }
 
 // Connect starts a connection to a node, unless there is one.
-func (p *Pool) Connect(url string) { p.begin(url, nil).finish() }
+func (p *Pool) Connect(url string) { p.begin(url, 0, nil).finish() }
 
 func (p *Pool) noteDial(url string, err error) {
 	p.mu.Lock()
