@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -39,10 +42,51 @@ func TestAFirstReaderOutlastsARivalThatHasStopped(t *testing.T) {
 			grant := func(to mail.Device) { w.atHalfOfTheMembers(func(n *node) { n.granted = to }) }
 			grant(loser())
 			time.AfterFunc(time.Minute, func() { grant(mail.Device{}) }) // as grants lapse
-			err := w.open(client.Config{Secret: bob()}).Enrol(w.within(time.Hour))
-			knownbug.Expect(w, "HG64", "they are none", err)
+			w.must(w.open(client.Config{Secret: bob()}).Enrol(w.within(time.Hour)))
 		})
 	})
+}
+
+// Each reader's claim has come first to some of the members.
+func TestOneOfTheFirstReadersThatDivideTheGrantsReads(t *testing.T) {
+	for _, count := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) { withDevices(t, func(w *world) { divideGrants(w, count) }) })
+	}
+}
+
+func divideGrants(w *world, count int) {
+	w.post("1")
+	w.do(func() { w.refusal = mail.ErrOverloaded })
+	var readers []*client.Client
+	for range count {
+		readers = append(readers, w.connected(client.Config{Secret: bob()}))
+	}
+	for i, m := range w.members(bob()) {
+		rule := mail.DeviceRule{Kind: mail.DeviceListed, Key: readers[i%count].DeviceKey()}
+		alone := mail.ListDevices(w.chain.Network, []mail.DeviceRule{rule})
+		w.do(func() { m.granted, _ = alone.Place(rule.Key) })
+		time.AfterFunc(72*time.Second, func() { w.do(func() { m.granted = mail.Device{} }) }) // a minute after the claims
+	}
+	var group sync.WaitGroup
+	var letters, refusals atomic.Int64
+	for _, reader := range readers {
+		group.Go(func() {
+			for _, err := range reader.Drain(w.within(time.Hour)) {
+				switch {
+				case err == nil:
+					letters.Add(1)
+				case errors.Is(err, client.ErrUnlisted):
+					refusals.Add(1)
+				default:
+					w.Error(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	if letters.Load() != 1 || int(refusals.Load()) != count-1 {
+		w.Errorf("%d have read, and %d were refused", letters.Load(), refusals.Load())
+	}
 }
 
 func (w *world) atHalfOfTheMembers(change func(*node)) {

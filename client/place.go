@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -78,6 +79,10 @@ const relistPause = time.Second
 // ownRuleWait is how long a reader waits for the receipt of the rule with which it lists itself. A section whose
 // disks are full gives none until readers have emptied it.
 const ownRuleWait = 10 * time.Second
+
+// A first reader whose claim was contested claims again after call.GrantFor, and from one to three times claimSpread.
+// The rivals' grants have lapsed by then, and one reader comes first.
+const claimSpread = 5 * time.Second
 
 // laggingTries is how often members may refuse a first reader, while nobody is listed, before it stops. Each of them
 // may still have the rule of a rival that has withdrawn.
@@ -184,10 +189,7 @@ func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			continue
 		}
 		c.offer(own)
-		if rules, err = c.deviceRules(c.ctx); err != nil {
-			return list, err
-		}
-		if err := c.checkFirst(rules, own, true); err != nil {
+		if rules, err = c.claim(own); err != nil {
 			return list, err
 		}
 		rules = slices.DeleteFunc(rules, func(r mail.DeviceRule) bool { return r == own })
@@ -201,6 +203,25 @@ func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 	}
 }
 
+// claim returns the identity's rules, once they list somebody or a quorum has granted the mailbox to this client.
+// While grants are divided it only watches, since each claim would renew its own.
+func (c enroller) claim(own mail.DeviceRule) ([]mail.DeviceRule, error) {
+	for due := time.Now(); ; pause(c.ctx, min(time.Until(due), claimSpread)) {
+		rules, err := c.deviceRules(c.ctx)
+		if list := mail.ListDevices(c.network, rules); err != nil || !list.Open() {
+			return rules, err
+		}
+		claims := !time.Now().Before(due)
+		switch err := c.checkFirst(rules, own, claims); {
+		case errors.Is(err, clientcore.ErrContested):
+			due = time.Now().Add(call.GrantFor + claimSpread + rand.N(2*claimSpread))
+			c.driver.step(clientcore.Enrolling{Identity: &c.identity, Pause: time.Until(due)})
+		case err != nil || claims:
+			return rules, err
+		}
+	}
+}
+
 // checkFirst returns an UnlistedError if some rules list nobody, but the mailbox has a reader that found no room to list
 // itself. With claims, this client becomes that reader otherwise.
 func (c enroller) checkFirst(rules []mail.DeviceRule, own mail.DeviceRule, claims bool) error {
@@ -210,7 +231,7 @@ func (c enroller) checkFirst(rules []mail.DeviceRule, own mail.DeviceRule, claim
 	t, alone := c.newTask(), mail.ListDevices(c.network, []mail.DeviceRule{own})
 	place, _ := alone.Place(own.Key)
 	err := t.run(c.ctx, clientcore.CheckDevice{Task: &t.Task, Identity: &c.identity, Device: place, Claims: claims})
-	if !errors.Is(err, mail.ErrDevices) {
+	if !errors.Is(err, mail.ErrDevices) || errors.Is(err, clientcore.ErrContested) {
 		return err
 	}
 	c.device.withdraw()

@@ -38,10 +38,17 @@ type SetDevice struct {
 }
 
 // Enrolling says that a quorum has given the list, and that the driver is adding the identity to it.
-type Enrolling struct{ Identity *Identity }
+type Enrolling struct {
+	Identity *Identity
+	Pause    time.Duration // that the driver makes first, so that readings wait as much longer
+}
 
 func (in Enrolling) apply(m *Machine) {
-	if inbox := m.inboxOf(in.Identity); inbox.standing == placing {
+	inbox := m.inboxOf(in.Identity)
+	if in.Pause > 0 {
+		inbox.list.resumes = m.now.Add(in.Pause)
+	}
+	if inbox.standing == placing {
 		inbox.standing = enrolling
 	}
 }
@@ -146,7 +153,7 @@ func (r *reader) enter() {
 	if r.identity.Device == (mail.Device{}) {
 		r.awaitPlace(listWait, func() {
 			if r.standing == enrolling {
-				r.awaitPlace(stalls*quietTime, r.begin)
+				r.awaitEnrolment()
 			} else {
 				r.begin()
 			}
@@ -155,6 +162,19 @@ func (r *reader) enter() {
 	}
 	r.whenPlaced(&r.task.scope, func(error) {})
 	r.begin()
+}
+
+// awaitEnrolment begins the reading once the device is listed, or else once the driver has stalled. Its pauses are no
+// stalls.
+func (r *reader) awaitEnrolment() {
+	began := r.m.now
+	r.awaitPlace(stalls*quietTime, func() {
+		if !r.listed() && r.list.resumes.After(began) {
+			r.awaitEnrolment()
+		} else {
+			r.begin()
+		}
+	})
 }
 
 // awaitPlace goes on once the device is listed, or else after some time.

@@ -1,6 +1,9 @@
 package clientcore
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -16,6 +19,7 @@ type listCheck struct {
 	asking  bool
 	next    map[mail.Stream]mail.Position // for the next question
 	waiting []waiter
+	resumes time.Time // the end of the enrolment's last pause
 }
 
 // signable returns how far a stream's acknowledgement may be signed.
@@ -74,6 +78,10 @@ func (in *inbox) checkList() {
 	})
 }
 
+// ErrContested says that some members have granted a mailbox to a device, and too many have not. No rival need have a
+// quorum either. It matches mail.ErrDevices.
+var ErrContested = fmt.Errorf("%w: first readers have divided the members", mail.ErrDevices)
+
 // CheckDevice is finished once a quorum takes a device for one of an identity's, or with mail.ErrDevices if an honest
 // member does not. With Claims, a mailbox that has no list is granted to that device alone.
 type CheckDevice struct {
@@ -89,13 +97,21 @@ func (c CheckDevice) apply(m *Machine) {
 }
 
 func (in *inbox) askAboutDevice(sc *scope, device mail.Device, claims bool, then func(error)) {
-	in.askAsDevice(sc, call.Question{Box: mail.Inbox, Device: device, Claims: claims}, func(roster quorum.Roster) tally {
+	var c *quorumRead
+	c = in.askAsDevice(sc, call.Question{Box: mail.Inbox, Device: device, Claims: claims}, func(roster quorum.Roster) tally {
 		agreeing := map[quorum.PublicKey]bool{}
 		return func(from quorum.PublicKey, _ *call.Word) bool {
 			agreeing[from] = true
 			return len(agreeing) >= roster.Quorum()
 		}
-	}, then)
+	}, func(err error) {
+		for _, word := range c.heard.words {
+			if err != nil && claims && !word.Past.Own {
+				err = ErrContested
+			}
+		}
+		then(err)
+	})
 }
 
 // askAsDevice is a quorum read whose answer depends on the question's device. For a listed reader it leaves out the

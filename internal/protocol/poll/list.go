@@ -17,11 +17,8 @@ import (
 // one such reader. The grant need last only until its first acknowledgement, which names its list in the section's
 // state.
 
-const (
-	grantFor = time.Minute
-	// grantsKept is how many of the latest grants a member remembers at least, and half as many as at most.
-	grantsKept = 1 << 15
-)
+// grantsKept is how many of the latest grants a member remembers at least, and half as many as at most.
+const grantsKept = 1 << 15
 
 // grant is a mailbox without a list, given to the reader that goes by some version.
 type grant struct {
@@ -42,7 +39,7 @@ func (g *grants) give(recipient address.Address, device mail.Device, now time.Ti
 	if g.newer == nil || len(g.newer) >= grantsKept {
 		g.newer, g.older = map[address.Address]grant{}, g.newer
 	}
-	g.newer[recipient] = grant{version, now.Add(grantFor)}
+	g.newer[recipient] = grant{version, now.Add(call.GrantFor)}
 	return true
 }
 
