@@ -25,7 +25,7 @@ func floodMutants() []mutant {
 		machines("AHostileMemberCannotFill"), "on a disk of",
 	}, {
 		"floods: a share holds up accepted mail", "internal/protocol/inbox/room.go",
-		"!in.Space.TurnsAway()", "in.Space.Room(&a.Stream) > 0",
+		"!in.Space.TurnsAway() &&", "in.Space.Room(&a.Stream) > 0 &&",
 		machines("HeldToNoShare"), "the stranger was told",
 	}, {
 		"floods: a block hides mail that has a receipt", "internal/protocol/mailbox/reader.go",

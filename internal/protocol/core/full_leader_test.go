@@ -7,6 +7,8 @@ import (
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Each member of the recipient's section is the full one in its turn, so the leader is too.
@@ -58,4 +60,36 @@ func TestALeaderWhoseDiskIsFullSlowsNoFile(t *testing.T) {
 	if without := took(core.Disk{Full: true}); without > limit {
 		t.Errorf("%d parts took %v", parts, without)
 	}
+}
+
+// The operator of one honest member has given it more disk. No quorum would sign for what that member took.
+func TestOneLargeDiskGathersNoMail(t *testing.T) {
+	t.Parallel()
+	w, _ := fullSection(t, 80*time.Second)
+	w.startWithDisk(w.nodes[seats], 1<<40)
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		return from != w.nodes[seats+2] || !is[*peer.Report](m)
+	}
+	w.must("after 20 minutes", w.plant(w.nodes[seats+1]))
+}
+
+// The members' word that they have room again is lost.
+func TestMailMovesSoonAfterAQuorumHasRoomAgain(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1).warm()
+	setDisks := func(disk core.Disk) {
+		for _, n := range w.nodes[seats:] {
+			w.turn(n, disk)
+		}
+		w.run(time.Millisecond)
+	}
+	setDisks(core.Disk{Full: true})
+	s := w.writer(0)
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.run(10 * time.Second)
+	w.pass = dropping[*peer.Pong]()
+	setDisks(core.Disk{})
+	w.pass = nil
+	w.run(10 * time.Second)
+	w.must("the message", w.outcome(id))
 }

@@ -145,7 +145,22 @@ func (w *network) plant(honest *node) error {
 	return nil
 }
 
-// The member runs the honest code with no allowance of its own.
+// overstock has a member run the honest code with no allowance of its own, and ignore that its fellows are full.
+func (w *network) overstock(n *node) {
+	pass := w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		full := false
+		switch m := m.(type) {
+		case *peer.Ping:
+			full = m.Full
+		case *peer.Pong:
+			full = m.Full
+		}
+		return (!full || to != n.Key) && (pass == nil || pass(from, to, m))
+	}
+	w.startWithDisk(n, 1<<40)
+}
+
 func TestOneMemberCannotFillItsFellowsDisks(t *testing.T) {
 	t.Parallel()
 	for _, seat := range []int{-1, 0, seats - 1} { // the first is a control
@@ -153,7 +168,7 @@ func TestOneMemberCannotFillItsFellowsDisks(t *testing.T) {
 			t.Parallel()
 			w, _ := fullSection(t, 80*time.Second)
 			if seat >= 0 {
-				w.startWithDisk(w.nodes[seats+seat], 1<<40)
+				w.overstock(w.nodes[seats+seat])
 			}
 			w.must("after 20 minutes", w.plant(w.nodes[seats+1]))
 		})
@@ -164,10 +179,10 @@ func TestOneMemberCannotFillItsFellowsDisks(t *testing.T) {
 func TestAReportThatAQuorumNeedsFillsNoDisk(t *testing.T) {
 	t.Parallel()
 	w, _ := fullSection(t, 80*time.Second)
-	w.startWithDisk(w.nodes[seats], 1<<40)
 	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 		return from != w.nodes[seats+2] || !is[*peer.Report](m)
 	}
+	w.overstock(w.nodes[seats])
 	knownbug.Expect(t, "RM1", "an honest member is allowed", w.plant(w.nodes[seats+1]))
 }
 

@@ -14,14 +14,25 @@ func (in *Inbox) Inquiry(m *peer.Inquiry) {
 	}
 	in.Env.Cause.Wasted += quota.Signature
 	if _, err := m.Header.Check(in.Env.Net, m.Stream); err == nil && in.Serves(m.Stream.Recipient) == nil {
-		in.Env.Send(in.VetContact(m.From, m.Signed), &peer.Room{Token: m.Token, Bytes: in.Space.Room(&m.Stream)})
+		room := &peer.Room{Token: m.Token}
+		if in.Leaders.QuorumHasRoom() {
+			room.Bytes = in.Space.Room(&m.Stream)
+		} else {
+			in.Leaders.RecheckRoom()
+		}
+		in.Env.Send(in.VetContact(m.From, m.Signed), room)
 	}
 }
 
-// turnAway reports whether the disk has no room for a parcel, and then tells its source.
+// turnAway reports whether this node or its section has no room for a parcel, and then tells its source.
+// What a member took beyond a quorum's room would get no receipt, and a handover could copy it to every disk.
 func (in *Inbox) turnAway(a *arrival, number uint64) bool {
-	if !in.Space.TurnsAway() || number <= in.Ledger.Get(mail.Inbox, a.Stream).Head.Number {
+	hasRoom := !in.Space.TurnsAway() && in.Leaders.QuorumHasRoom()
+	if hasRoom || number <= in.Ledger.Get(mail.Inbox, a.Stream).Head.Number {
 		return false
+	}
+	if !in.Space.TurnsAway() {
+		in.Leaders.RecheckRoom()
 	}
 	in.discard(a)
 	in.Env.Send(a.From, &peer.Room{Token: a.Token})

@@ -42,6 +42,26 @@ func (l *Leaders) SetFull(full bool) {
 	}
 }
 
+// QuorumHasRoom reports whether enough members say that they take parcels. A third cannot make that false.
+func (l *Leaders) QuorumHasRoom() bool {
+	roster, count := l.atlas.Own().Roster, 0
+	for _, member := range roster {
+		if h := l.peers[member]; h == nil || !h.full {
+			count++
+		}
+	}
+	return count == len(roster) || count >= roster.Quorum()
+}
+
+// RecheckRoom asks the full members whether they still are, at most once in a timeout. Their news may have been lost.
+func (l *Leaders) RecheckRoom() {
+	for _, node := range l.atlas.Own().Members {
+		if h := l.record(node.Key); h.full && l.env.Now.Sub(h.pinged) >= l.env.Timeout() {
+			l.ping(node.Contact, h)
+		}
+	}
+}
+
 // announce tells the members what the node now says of itself.
 func (l *Leaders) announce() {
 	l.env.SendAll(l.atlas.Own().Members, (*peer.Pong)(l.introduction(0)))
