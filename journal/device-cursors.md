@@ -38,6 +38,6 @@ An addition that returns later came after the mail was done with.
 ## First readers in a full section
 
 A first reader must be able to empty a disk that has no room for its rule. The same question grants it the mailbox, and a member grants that to one version at a time.
-Its first release then names that version in the section's state, and so outlasts the grant. If two readers split the members, both may be refused, and either can try again after a minute ([HG64](bugs/HG64.md)).
+Its first release then names that version in the section's state, and so outlasts the grant. If two readers split the members, both let their grants lapse, and claim again at random times ([HG64](bugs/HG64.md)).
 
 To acknowledge nothing until the rule is recorded would keep full disks full. A reserve for rules can be used up by strangers, unless every unread inbox pays for one in advance, which about triples the room that a short message takes.

@@ -13,3 +13,5 @@ State: open. It is what is left of RM4.
 **Test.** `TestAStoreGoesOnForGoodWithoutAnyRoom`, which is expected to fail.
 
 **Known issue.** If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile.
+
+**That argument has a gap.** It covers acknowledgements and votes, but a reader of mail that is already on the disk needs no new promise. A node that waits could serve such mail, at least to a salvage. Its one state machine would have to go on while a write waits, and that has not been built.

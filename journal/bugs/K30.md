@@ -13,3 +13,6 @@ State: open.
 **Test.** `TestAFloodOfValidMailTurnsNobodyElseAway`, which is expected to fail.
 
 No fix is possible without a price for sending or for an address.
+
+**Tried since.** An address with one call was allowed to displace smaller ones, as it may in the API's memory. That passed the test as it stood. But the flood's next call displaced the honest one again, so the change was dropped, and the test's flood now goes on after the honest call.
+To remember refused addresses, and admit them in the order of their first refusal, would turn the refusal into a wait that grows with the flood's addresses. It is needed in the API's memory too, and has not been built.

@@ -330,10 +330,13 @@ func TestAFloodOfValidMailTurnsNobodyElseAway(t *testing.T) {
 	try := func(hosts int) error {
 		w, erin := newNetwork(t, 1).warm(), application("erin", 3)
 		w.pass = dropping[*peer.Vote]()
-		for i := range flood {
+		var id call.ID
+		for i := range 2 * flood {
+			if i == flood {
+				id = w.callFrom(flood+1, w.nodes[0], w.from(application("honest", 0), erin, "").write(1, mail.MaxPayload))[0]
+			}
 			w.callFrom(1+i%hosts, w.nodes[0], w.from(identity("stranger", i%8, 0), erin, fmt.Sprint(i)).write(1, mail.MaxPayload*3/4))
 		}
-		id := w.callFrom(flood+1, w.nodes[0], w.from(application("honest", 0), erin, "").write(1, mail.MaxPayload))[0]
 		if has[call.Refused](w, id) {
 			return w.outcome(id)
 		}
