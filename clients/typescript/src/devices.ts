@@ -147,6 +147,8 @@ export interface Standing {
   readonly listed: boolean;
   /** True once a quorum has given the list, and the reader has begun to add itself, until it is refused. */
   readonly enrolling?: boolean;
+  /** Counts the pauses that it has made for divided grants to lapse. */
+  readonly pauses?: number;
   /** The device for which members are to leave mail out. To read, the saved one will do. */
   readonly latest: Device;
   /** Aborts when the reader next turns out to have no place. */
@@ -189,6 +191,12 @@ export const listWait = 3_000;
 const ownRuleWait = 10_000;
 
 /**
+ * A first reader whose claim was contested claims again after so many pauses, the last of a random length. The rivals'
+ * grants last a minute, so they have lapsed by then, and one reader comes first.
+ */
+const [claimPauses, claimPause] = [13, 5_000];
+
+/**
  * The standing of a device. An acknowledgement under an old list would drop mail that a newer device has not had. One
  * member that lags or lies is enough for that. So it signs for a message only once a quorum, asked after the application
  * was done with that message, has taken its list for the section's.
@@ -198,6 +206,7 @@ export class Listed implements Standing {
   readonly goesByList = true;
   listed = false;
   enrolling = false;
+  pauses = 0;
   /** When it last asked for the list. */
   private asked = 0;
   latest: Device;
@@ -232,7 +241,8 @@ export class Listed implements Standing {
     for (;;) {
       const device = await this.signing();
       try {
-        return await checkDevice(this.section, this.identity, device, true);
+        if (await checkDevice(this.section, this.identity, device, true)) return;
+        throw new RefusedError("devices", "too few members take the device");
       } catch (error) {
         if (!this.doubt(device, error)) throw error;
       }
@@ -305,8 +315,7 @@ export class Listed implements Standing {
       this.offer ??= devices.write(own).catch((error) => closed.aborted || onTrouble(error)).finally(() => (this.offer = undefined));
       await Promise.race([this.offer, wait.ended()]);
       wait.end();
-      const after = await devices.rules();
-      await this.checkFirst(devices.listOf(after), true);
+      const after = await this.claim();
       const others = after.filter(({ key }) => key !== own.key);
       if (admits(devices.listOf(others))) return devices.listOf([...others, own]);
       await this.offer; // a message cannot be taken back
@@ -316,14 +325,28 @@ export class Listed implements Standing {
   }
 
   /**
-   * Throws if a list is open, but the mailbox has a reader that found no room to list itself.
-   * With `claims`, this client becomes that reader otherwise.
+   * Returns the identity's rules, once they list somebody or a quorum has granted the mailbox to this client.
+   * While grants are divided it only watches, since each claim would renew its own.
    */
-  private async checkFirst(list: DeviceList, claims: boolean): Promise<void> {
+  private async claim(): Promise<DeviceRule[]> {
+    for (let left = 0; ; left--, this.pauses++) {
+      const rules = await this.devices.rules();
+      const list = this.devices.listOf(rules);
+      if (!(await this.checkFirst(list, left === 0))) left = claimPauses;
+      else if (left === 0 || !isOpen(list)) return rules;
+      await sleep(claimPause * (left === 1 ? 1 + 2 * Math.random() : 1), this.section.around.closed);
+    }
+  }
+
+  /**
+   * Throws if a list is open, but the mailbox has a reader that found no room to list itself.
+   * With `claims`, this client becomes that reader otherwise, unless it resolves with false.
+   */
+  private async checkFirst(list: DeviceList, claims: boolean): Promise<boolean> {
     const { devices, own } = this;
-    if (!isOpen(list)) return;
+    if (!isOpen(list)) return true;
     try {
-      await checkDevice(this.section, this.identity, placeIn(devices.listOf([own]), own.key), claims);
+      return await checkDevice(this.section, this.identity, placeIn(devices.listOf([own]), own.key), claims);
     } catch (error) {
       throw namesAnotherList(error) ? new UnlistedError(own.key, (await devices.list()).devices) : error;
     }

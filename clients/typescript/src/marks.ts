@@ -235,14 +235,22 @@ async function canvassAs<T>(
 
 /**
  * Resolves once a quorum takes a device for one of an identity's, and throws a refusal if an honest member does not.
- * With `claims`, a mailbox that has no list is granted to that device alone.
+ * With `claims`, a mailbox that has no list is granted to that device alone. It then resolves with false in place of a
+ * refusal if any member has granted it, since no rival need have a quorum either.
  */
-export async function checkDevice(section: Section, identity: Identity, device: Device, claims: boolean): Promise<void> {
-  await canvassAs(section, { identity, device, goesByList: true }, { claims }, (roster) => {
-    const agreeing = new Set<Hex>();
-    return (from) => agreeing.add(from).size >= quorum(roster) || undefined;
-  });
+export async function checkDevice(section: Section, identity: Identity, device: Device, claims: boolean): Promise<boolean> {
+  const agreeing = new Set<Hex>();
+  try {
+    await canvassAs(section, { identity, device, goesByList: true }, { claims }, (roster) => {
+      agreeing.clear();
+      return (from) => agreeing.add(from).size >= quorum(roster) || undefined;
+    });
+  } catch (error) {
+    if (error instanceof api.RefusedError && claims && agreeing.size > 0) return false;
+    throw error;
+  }
   section.around.closed.throwIfAborted();
+  return true;
 }
 
 /** The highest rank that a quorum gives, whether all of those do, and whether they have delivered the message that was asked about. */

@@ -16,7 +16,7 @@ import type { Section } from "../src/section.js";
 import { bool, decode, encode, struct, zeros } from "../src/wire.js";
 import { settle } from "./settle.js";
 
-const [member, bob] = [new Identity(), new Identity()];
+const bob = new Identity();
 const [phone, laptop] = ["11", "22"].map((byte) => ownRule(byte.repeat(8), "", onlyDevice)) as [DeviceRule, DeviceRule];
 const streamOf = (nonce: number) => ({ sender: zeros, recipient: bob.address, nonce: String(nonce).padStart(16, "0") });
 const refusing = (own: boolean) => ({ past: { top: undefined, own } });
@@ -28,25 +28,30 @@ function unflushed(streams: number, confirmed = false): Map<string, Uint8Array> 
   return new Map(places.map((place, at) => [`cursor-${at}`, encode(Cursor, { place, confirmed })]));
 }
 
-/** Returns the phone, in a section of one member that lists some rules and has no room for more. */
-function phoneIn(t: TestContext, records: Map<string, Uint8Array>, rules: DeviceRule[], say: (question: Question) => Partial<Word>) {
+/** Returns the phone, in a section that lists some rules and has no room for more. */
+function phoneIn(
+  t: TestContext, records: Map<string, Uint8Array>, rules: DeviceRule[], say: (question: Question, seat: number) => Partial<Word>, seats = 1,
+) {
+  const members = Array.from({ length: seats }, () => new Identity());
   t.mock.method(globalThis, "fetch", async (_: string, { body }: { body: Uint8Array }) => {
     const marks = decode(Marks, base64.decode(JSON.parse(new TextDecoder().decode(body)).marks));
     const { key, reached } = marks.question;
-    const word = {
-      serving: key, heads: reached, acknowledged: reached, ...refusing(false), pending: [], dropped: [], allDropped: 0n,
-      sent: undefined, others: [], untouched: 0n, unread: true, ...say(marks.question),
-    };
-    const signers = [{ key: member.key, signature: member.sign(markedDigest(zeros, marks, { word, path: [] })) }];
-    return Response.json({ marked: base64.encode(encode(Marked, [{ word, path: [], signers }])) });
+    const answers = members.map((member, seat) => {
+      const word = {
+        serving: key, heads: reached, acknowledged: reached, ...refusing(false), pending: [], dropped: [], allDropped: 0n,
+        sent: undefined, others: [], untouched: 0n, unread: true, ...say(marks.question, seat),
+      };
+      return { word, path: [], signers: [{ key: member.key, signature: member.sign(markedDigest(zeros, marks, { word, path: [] })) }] };
+    });
+    return Response.json({ marked: base64.encode(encode(Marked, answers)) });
   });
-  const [closer, contact] = [new AbortController(), { key: member.key, api: "http://member" }];
+  const [closer, contacts] = [new AbortController(), members.map(({ key }) => ({ key, api: "http://member" }))];
   t.after(() => closer.abort());
   const store = { put: async () => {}, delete: async () => {} };
   const section = {
     around: { network: { id: zeros }, store, onTrouble() {}, closed: closer.signal },
-    verifier: { home: { prefix: "", generation: 0n, id: zeros, roster: [member.key] } },
-    current: () => true, members: () => [contact], member: async () => contact, prefer() {}, find: async () => {},
+    verifier: { home: { prefix: "", generation: 0n, id: zeros, roster: members.map(({ key }) => key) } },
+    current: () => true, members: () => contacts, member: async () => contacts[0], prefer() {}, find: async () => {},
   } as unknown as Section;
   const mailbox = { deviceRules: async () => [...rules] } as unknown as Mailbox;
   const standing = new Listed(section, bob, new Devices(section.around, mailbox, () => new Promise(() => {})), phone, records);
@@ -133,6 +138,23 @@ test("a first reader outlasts members that still have a rival's withdrawn rule",
   await outcome(t, 30, standing.signing());
   assert.ok(standing.listed);
 });
+
+for (const wins of [true, false]) {
+  test(`a first reader lets divided grants lapse, and then ${wins ? "wins" : "is refused before it has read"}`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    let lapsed = false;
+    let lapsing: ReturnType<typeof setTimeout> | undefined;
+    const { standing, inbox } = phoneIn(t, unflushed(0), [], ({ claims }, seat) => {
+      if (!claims) return {};
+      clearTimeout(lapsing);
+      lapsing = setTimeout(() => (lapsed = true), 60_000);
+      return refusing(lapsed ? !wins : seat < 2);
+    }, 4);
+    const subscribe = t.mock.method(inbox as any, "subscribe");
+    const result = await outcome(t, 120, wins ? standing.signing() : inbox.receive({ untilEmpty: true }).next());
+    assert.deepEqual([standing.listed, result instanceof UnlistedError, subscribe.mock.callCount()], [wins, !wins, 0]);
+  });
+}
 
 test("a reader that has lost a race, and has said so, does not list itself afterwards", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
