@@ -9,8 +9,7 @@ State: open.
 **Cause.** A closing state must cover the reports of a quorum. Nobody can tell mail that only a liar holds from mail whose other holders are silent, and which has a receipt.
 
 **Fixed in part.** It took no hostile member. An honest one whose operator had given it more disk gathered all that the others turned away, and its fellows then held 20 MiB of an allowed 4.
-A member now turns parcels away, and answers inquiries with no room, while fewer than a quorum [say that they have room](HG73.md). A third cannot bring that about. `TestOneLargeDiskGathersNoMail` and `TestMailMovesSoonAfterAQuorumHasRoomAgain` check it.
-The cost is that a section stops taking mail as soon as over a third of its disks are full, where a leader with room could go on until their reserves were touched.
+A member now turns parcels away, and answers inquiries with no room, while fewer than a quorum [say that they still sign for new mail](HG73.md). A third cannot bring that about. `TestOneLargeDiskGathersNoMail` and `TestMailMovesSoonAfterAQuorumHasRoomAgain` check it.
 
 **Known issue.** In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md).
 

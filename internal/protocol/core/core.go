@@ -271,7 +271,7 @@ func (n *node) Flush(now time.Time) Effects {
 		n.settle()
 		e.Trace("turn mail and rounds", 0)
 		n.leaders.Resign()
-		n.leaders.SetFull(n.path.member.Space.TurnsAway())
+		n.leaders.SetFullness(n.path.inbox.Fullness())
 		n.path.flush()
 		n.rounds.Flush()
 	}

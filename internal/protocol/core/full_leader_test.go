@@ -83,7 +83,7 @@ func TestMailMovesSoonAfterAQuorumHasRoomAgain(t *testing.T) {
 		}
 		w.run(time.Millisecond)
 	}
-	setDisks(core.Disk{Full: true})
+	setDisks(core.Disk{Full: true, Spent: true})
 	s := w.writer(0)
 	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
 	w.run(10 * time.Second)

@@ -152,9 +152,9 @@ func (w *network) overstock(n *node) {
 		full := false
 		switch m := m.(type) {
 		case *peer.Ping:
-			full = m.Full
+			full = m.Fullness == peer.SignsNone
 		case *peer.Pong:
-			full = m.Full
+			full = m.Fullness == peer.SignsNone
 		}
 		return (!full || to != n.Key) && (pass == nil || pass(from, to, m))
 	}

@@ -24,6 +24,17 @@ func (in *Inbox) Inquiry(m *peer.Inquiry) {
 	}
 }
 
+// Fullness returns the node's.
+func (in *Inbox) Fullness() peer.Fullness {
+	switch {
+	case in.Space.InboxesClosed():
+		return peer.SignsNone
+	case in.Space.TurnsAway():
+		return peer.OnlySigns
+	}
+	return peer.TakesParcels
+}
+
 // turnAway reports whether this node or its section has no room for a parcel, and then tells its source.
 // What a member took beyond a quorum's room would get no receipt, and a handover could copy it to every disk.
 func (in *Inbox) turnAway(a *arrival, number uint64) bool {

@@ -33,30 +33,30 @@ func (l *Leaders) ShedLead() {
 	l.announce()
 }
 
-// SetFull says whether the node turns parcels away for lack of room. The lead then passes to a member that has room,
-// or each parcel would wait for its retransmission.
-func (l *Leaders) SetFull(full bool) {
-	if self := l.record(l.env.Self.Key); self.full != full {
-		self.full = full
+// SetFullness notes the node's. The lead passes from a member that turns parcels away to one that has room, or each
+// parcel would wait for its retransmission.
+func (l *Leaders) SetFullness(fullness peer.Fullness) {
+	if self := l.record(l.env.Self.Key); self.fullness != fullness {
+		self.fullness = fullness
 		l.announce()
 	}
 }
 
-// QuorumHasRoom reports whether enough members say that they take parcels. A third cannot make that false.
+// QuorumHasRoom reports whether enough members say that they sign for new mail. A third cannot make that false.
 func (l *Leaders) QuorumHasRoom() bool {
 	roster, count := l.atlas.Own().Roster, 0
 	for _, member := range roster {
-		if h := l.peers[member]; h == nil || !h.full {
+		if h := l.peers[member]; h == nil || h.fullness != peer.SignsNone {
 			count++
 		}
 	}
 	return count == len(roster) || count >= roster.Quorum()
 }
 
-// RecheckRoom asks the full members whether they still are, at most once in a timeout. Their news may have been lost.
+// RecheckRoom asks the other members again, at most once in a timeout. Their news may have been lost.
 func (l *Leaders) RecheckRoom() {
 	for _, node := range l.atlas.Own().Members {
-		if h := l.record(node.Key); h.full && l.env.Now.Sub(h.pinged) >= l.env.Timeout() {
+		if h := l.record(node.Key); h.fullness == peer.SignsNone && l.env.Now.Sub(h.pinged) >= l.env.Timeout() {
 			l.ping(node.Contact, h)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -37,7 +38,7 @@ func (l *Leaders) Enlist(count int) {
 		return
 	}
 	others := slices.DeleteFunc(l.candidates(), func(node chain.Node) bool {
-		unfit := l.gone(node.Key) || l.record(node.Key).full
+		unfit := l.gone(node.Key) || l.record(node.Key).fullness != peer.TakesParcels
 		return node.Key == l.env.Self.Key || unfit || l.Trip(node.Key) == 0
 	})
 	// The nearest are as central as the leader, and cost a parcel the least time.

@@ -72,7 +72,7 @@ type record struct {
 	conduct
 	score       peer.Score    // by its own word
 	burdened    bool          // likewise
-	full        bool          // likewise
+	fullness    peer.Fullness // likewise
 	confirmed   time.Time     // when it last confirmed a packet; zero if it never has
 	asked       time.Time     // when it was first asked to confirm one, if it has not since
 	took        time.Duration // how long its last confirmation took
@@ -173,11 +173,8 @@ func (l *Leaders) demoted(node chain.Node) bool { return l.env.Now.Before(l.reco
 
 // better orders members for the lead.
 func (l *Leaders) better(a, b chain.Node) int {
-	switch first, second := l.record(a.Key).full, l.record(b.Key).full; {
-	case first && !second:
-		return 1
-	case second && !first:
-		return -1
+	if order := cmp.Compare(l.record(a.Key).fullness, l.record(b.Key).fullness); order != 0 {
+		return order
 	}
 	if l.byLot && l.env.Now.Before(l.demotionsEnd) {
 		return l.drawn(a, b)

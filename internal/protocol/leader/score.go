@@ -75,7 +75,7 @@ func (l *Leaders) contends(score peer.Score) bool {
 	better := 0
 	for _, node := range l.candidates() {
 		h := l.record(node.Key)
-		mightLead := !h.full && !l.Suspected(node.Key)
+		mightLead := h.fullness == peer.TakesParcels && !l.Suspected(node.Key)
 		if node.Key != l.env.Self.Key && h.rank() < int(score) && mightLead {
 			better++
 		}
@@ -133,7 +133,9 @@ func (l *Leaders) ping(to chain.Contact, h *record) {
 // introduction returns a ping with all that the node says of itself.
 func (l *Leaders) introduction(nonce uint64) *peer.Ping {
 	self := l.record(l.env.Self.Key)
-	return &peer.Ping{Nonce: nonce, Score: self.score, Burdened: self.burdened, Full: self.full, Landmarks: l.landmarks}
+	return &peer.Ping{
+		Nonce: nonce, Score: self.score, Burdened: self.burdened, Fullness: self.fullness, Landmarks: l.landmarks,
+	}
 }
 
 // trips returns the known round trips to some nodes, shortest first. The node's own is zero.
@@ -213,8 +215,8 @@ func (l *Leaders) told(node quorum.PublicKey, m *peer.Ping) {
 	if node == l.env.Self.Key || !l.atlas.Own().Roster.Has(node) {
 		return
 	}
-	if h := l.record(node); h.score != m.Score || h.burdened != m.Burdened || h.full != m.Full {
-		h.score, h.burdened, h.full = m.Score, m.Burdened, m.Full
+	if h := l.record(node); h.score != m.Score || h.burdened != m.Burdened || h.fullness != m.Fullness {
+		h.score, h.burdened, h.fullness = m.Score, m.Burdened, m.Fullness
 		l.wake()
 	}
 	if !slices.Equal(l.landmarks, m.Landmarks) && l.Leader().Key == node {

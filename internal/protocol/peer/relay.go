@@ -143,12 +143,24 @@ type Score uint8
 // MaxLandmarks bounds the leaders of neighbours by which a section's members are scored.
 const MaxLandmarks = 3
 
+// Fullness says which new mail a member's inboxes have room for.
+type Fullness uint8
+
+const (
+	// TakesParcels has room for any.
+	TakesParcels Fullness = iota
+	// OnlySigns turns parcels away, but stores what a fellow has taken.
+	OnlySigns
+	// SignsNone stores no new mail.
+	SignsNone
+)
+
 // Ping measures a round trip, and tells the sender's score and the landmarks that it goes by.
 type Ping struct {
 	Nonce     uint64
 	Score     Score
 	Burdened  bool // its machine is much busier than the others', so it would rather not lead
-	Full      bool // it turns parcels away for lack of room, so it leads only if no other can
+	Fullness  Fullness
 	Landmarks []quorum.PublicKey
 }
 
@@ -157,7 +169,7 @@ func (m *Ping) Code(c *wire.Coder) {
 	c.Uint(&m.Nonce)
 	wire.Small(c, &m.Score, math.MaxUint8)
 	c.Bool(&m.Burdened)
-	c.Bool(&m.Full)
+	wire.Small(c, &m.Fullness, SignsNone)
 	wire.List(c, &m.Landmarks, MaxLandmarks)
 }
 
