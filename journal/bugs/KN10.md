@@ -29,6 +29,6 @@ Some bound is forced. Let a sender save n messages in n streams, and send each o
 | Note on disk that a message has left, and send one without that note in a new stream | A backup from before the note sends it twice. So does a snapshot of a running client. |
 | Use a stream without a date for a message that is saved offline | Every message is saved before it leaves, and such streams [fill a section for good](RM2.md). |
 
-**Test.** `TestAMessageThatNeverLeftIsTakenDaysLater`, `TestJustTheClosedStreamsStayClosed` through random splits and merges, `TestAMessageThatLeavesDaysLateIsRankedAnew` and `order.test.ts`.
+**Test.** `TestAMessageThatNeverLeftIsTakenDaysLater`, `TestJustTheClosedStreamsStayClosed` through random splits and merges, `TestANoteThatNeverLeftArrivesAfterAMerge`, `TestAMessageThatLeavesDaysLateIsRankedAnew` and `order.test.ts`.
 
 **Cost.** By calculation, 90 MB on each disk at the target's 15,000 streams an hour, outside `disk`. A section that has closed nothing pays nothing. A message that leaves over 36 hours late asks one or two more questions.

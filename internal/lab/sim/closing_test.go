@@ -202,6 +202,27 @@ func TestAClosedStreamStaysClosed(t *testing.T) {
 	c.settle()
 }
 
+// A note is saved, and its device stays off while its section forgets that day's streams, and then merges.
+func TestANoteThatNeverLeftArrivesAfterAMerge(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, smallDisk/2, 5, "0", "1")
+	sender, off := c.add("1"), c.add("1")
+	name := c.backUpUnsent(off, sender)
+	off.life.kill()
+	c.pass(40, streamsAnHour+1, []*device{sender}, []*device{sender})
+	c.Run(c.day + c.hour)
+	c.must(c.rooms("1")[0].Remembers.After(name.Epoch().Start(c.Network)), "no stream of that age was closed")
+	for _, n := range c.ordinary("1")[1:3] {
+		n.Leave()
+	}
+	c.Await("a merge", restLimit, func() bool { return c.Result().Merges > 0 })
+	c.Rest()
+	c.must(c.holders(mail.Inbox, name) == 0, "the note has left")
+	off.restart("restarted", off.dir, false)
+	c.Await("the note", Deadline, func() bool { return c.holders(mail.Inbox, name) > 0 })
+	c.settle()
+}
+
 // A doubt needs no evidence, so one member's report can put all outboxes in doubt. No receipt will come to end that.
 func TestOneMembersDoubtsKeepNoStreamOpen(t *testing.T) {
 	t.Parallel()
