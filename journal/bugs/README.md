@@ -46,9 +46,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
-- [HG66](HG66.md): At 256 kbit/s upstream, a reader that holds over 20,000 unacknowledged streams gets no more mail, and its drains end as incomplete. (`TestTheLargestSubscriptionCrossesASlowLine`)
+- [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
-- [HG64](HG64.md): If an identity's first readers start at once while their section gives no receipts, all can be told that they are not listed. No mail is lost. (`TestAFirstReaderOutlastsARivalThatHasStopped`)
 
 ## A node stays down or out
 
