@@ -15,3 +15,11 @@ State: open.
 **Test.** `TestMailThatNobodyReadsDoesNotStopOtherMail`, which is expected to fail, as is the friend's letter in `TestAHostileMemberCannotFillAnotherSectionsDisks`. `TestAFullSectionHandsOverAndTakesAcknowledgements` is its control.
 
 **Tries that failed.** Expiry made a flood pass, but [dropped mail that had a receipt](RW2.md). Shares for accepted mail kept known senders' room from a hostile member, but [held back what was promised](RW3.md). A fix is impossible without a price for storage.
+
+These were argued since, and none was built.
+
+| Idea | Why it fails |
+|---|---|
+| Take little mail for an address that has never read | The stranger reads once from each of its own addresses. |
+| Charge unread mail to the IP address that brought it | Only one member sees that address, and a hostile one invents it. Senders behind one proxy would share a budget that only their recipients can free. |
+| Give each source section a share | Identities can be made in any section. |

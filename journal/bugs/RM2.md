@@ -21,3 +21,4 @@ Closing does not change that, since nothing may be closed under 48 hours old. Th
 | Shares that shrink as the room does | It would pass the test, with its fifty identities. With one identity for each head, the share is under a head. |
 | The last part goes to senders that are older than the flood | Identities can wait. |
 | Streams with no date get only half of the room | A flood would then heal by itself. But half the effort stops all rules and new gateways for good, nine dated streams a second keep up the rest, and DX4 fills a section for good in any case. |
+| Close young streams under a flood, now that a closed one leaves [a fingerprint](../closing.md#fingerprints) | New streams could then open. But a flood would take away the receipts that senders may fetch for 48 hours, and streams with no date cannot be closed. |
