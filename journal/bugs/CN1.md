@@ -42,4 +42,12 @@ A piece that is lost on a connection that stays up is sent again after a timeout
 | Withholding only for outboxes | 1,983 MB and 41 s, or 2,803 MB and 84 s with a leaver |
 | Pieces for inboxes too, and under the throttle | An inbox takes only a run that ends at its certificate, and the throttle is not given back the earlier pieces. Takeovers stalled, and three tests failed. |
 
+Dividing the leader's first attempt too was tried in the simulator. It does not meet the 30 s at 3 Mbit/s, and adds round trips to every long run on fast lines, so it was dropped. These are a small message's longest waits, with seed 1.
+
+| A first attempt's long runs are withheld | 10 Mbit/s | 4 Mbit/s | 3 Mbit/s |
+|---|---|---|---|
+| Never, as now | 17 s | 29 s | 41 s |
+| For outboxes | 14 s | 26 s | 37 s |
+| For both boxes | 12 s | 19 s | 32 s |
+
 **Known issue.** On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost.

@@ -12,6 +12,15 @@ And a handover costs each member the hashing of all the mail since the last. A l
 **Fix.** In part, by budgets and the signed word that a section is busy. On real processes a burst, a pause of all nodes, starved machines and slow disks are now worked off within about 20 s: [the runs](../collapse-attempts.md).
 What is left is the stall on very small machines, and the sag while many sections change keys at once: 40 s after a tenth of the nodes were killed, receipts fell from 90 a second to 30 for 20 s. [CA1](CA1.md) and [CA2](CA2.md) are filed apart.
 
+**Tries that failed.** In `make heal` the partition alone fills the machine, with repeated probes, proposals and questions. The healing then adds about 1,000 handshakes. These are the receipts in the first minute, of 150 that are demanded, with one run each.
+
+| Try | Receipts | Why it was dropped |
+|---|---|---|
+| None | 5 | |
+| Loaded members probe a silent peer ever more rarely, down to once in 30 s | 11 | It gains nothing beyond chance. |
+| A client whose section is silent gives its question to a further member once a minute, and not every 7 s | 115 | Calls that a power cut has swallowed look the same, so mail could wait for a minute after any outage. |
+| Both, and loaded coordinators repeat a proposal a third as often | 53 | Likewise. |
+
 **Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` is expected to be uneven, and without a price for packets to miss its floor of 219 a second: [the checks of ranks](HG87.md) leave 182. Under 164 it fails. `make tipping` passes at 80 messages a second, and is excused only above 72. `workloads/busy-triggers.json` shows the sag, and [a busy section that loses half of its nodes](../cost-of-churn.md#a-run-that-still-fails) misses the 30 s.
 
 **Cost.** None.

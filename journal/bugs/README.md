@@ -75,7 +75,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
 - [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
-- [K45](K45.md): On full machines a crowd can have an honest leader passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. No fix has been tried. (`former_demands_test.go`)
+- [K45](K45.md): On full machines an honest leader that is 16 s late is passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. (`former_demands_test.go`)
 - [LA1](LA1.md): Two hostile members together can make the nodes on a route carry a few hundred copies of each junk packet that they send, of up to 128 KiB, which can slow mail there. One alone cannot. (`TestTwoMembersCannotSendAnyNumberOfWidePackets`)
 
 ## With a captured section

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -102,7 +101,10 @@ func TestOneClientsLongRunsHoldUpNoOtherHostOnFullMachines(t *testing.T) {
 	if took := w.untilAccepted(w.nodes, w.callFrom(2, w.nodes[20], w.runs(1, 1, 0)...)[0]); took > 20*time.Second {
 		t.Errorf("another host's call took %v", took)
 	}
-	knownbug.Expect(t, "K45", "passed over", knownbug.If(w.passedOver(w.nodes) > 0, "honest leaders were passed over %d times", w.passedOver(w.nodes)))
+	w.runLoaded(w.nodes, 2*load.Busy, 25*time.Second)
+	if count := w.passedOver(w.nodes); count > 0 {
+		t.Errorf("honest leaders were passed over %d times", count)
+	}
 }
 
 // The leader takes the member's oldest call in each 5 s. The member's lag is 10 ms.

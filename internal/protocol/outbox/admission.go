@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 var (
@@ -31,7 +32,8 @@ type admission struct {
 	coordinator *coordinator
 	receipts    *Receipts
 
-	newcomers []*send // that have joined the queue in this turn
+	newcomers  []*send                        // that have joined the queue in this turn
+	admittedAt map[quorum.PublicKey]time.Time // when each member last had a send admitted
 }
 
 // enqueue has a send wait for its turn. Finishing comes before starting, so one whose messages have had theirs does
@@ -47,6 +49,9 @@ func (ad *admission) enqueue(s *send) {
 	}
 	ad.calls.move(s, queued)
 	ad.limits.queue.push(s, ad.destination(d))
+	if s.remote() {
+		ad.Env.Set(&s.timer, owedEvery, func() { ad.admitOwed(s) })
+	}
 }
 
 // drain takes from the queue what there is room for, and tells the newcomers that are left to wait.
@@ -102,6 +107,7 @@ func (ad *admission) take(d *pendingDelivery) {
 		}
 		ad.Env.Stop(&s.timer)
 		ad.calls.move(s, taken)
+		ad.admittedAt[s.via] = ad.Env.Now
 		took, slack = true, ad.coordinator.budget(d, s)
 	}
 	if took {

@@ -97,7 +97,7 @@ func New(member *delivery.Member) *Outbox {
 		monitor: monitor, coordinator: o.coordinator, turns: o.turns,
 	}
 	o.admission = &admission{
-		view: v, limits: o.limits, attempts: o.attempts, calls: o.calls,
+		view: v, limits: o.limits, attempts: o.attempts, calls: o.calls, admittedAt: map[quorum.PublicKey]time.Time{},
 		validator: o.validator, coordinator: o.coordinator, receipts: o.Receipts,
 	}
 	o.Forwarder = &Forwarder{
@@ -143,6 +143,7 @@ func (o *Outbox) Shed() {
 	o.limits.breaker.shed(o.Env.Now)
 	o.dispatcher.shed()
 	o.lanes.shed()
+	o.admission.shed()
 }
 
 // Hangup forgets a client's call. Its messages go on if they have reached an outbox, or the leader.
