@@ -14,6 +14,8 @@ The simulator does not show this: it sets `core.Config.Intact` for the nodes tha
 Founding cannot say truthfully that a disk is new. Whatever it writes is in each copy that is taken before the first start, and the start's wiping it out does not reach those. A file's inode shows a copy, but not a snapshot, and the founding's date does not help, since that test takes seconds.
 Only the operator can know that a start is the first, and `--without` is how they say so.
 
+**Challenged** on paper, by someone who had not written that. The neighbours that now [expose a restore](../restored-sections.md) do not exist at a founding. Anchors could keep the founders' counters in their place, but they are usually founders themselves, and can be among the three or the two. The argument stands.
+
 **Test.** `TestASectionIsFoundedBesideASilentThird`, which is expected to fail.
 
 **Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.

@@ -10,6 +10,8 @@ State: open.
 
 **Fix.** No fix is possible that keeps P2. Suppose that a quorum of the last known key has left, and kept its secrets. Either the real section returns, or it is still cut off and the leavers show a branch of their own. A verifier sees the same in both cases, so to accept in the first is to accept a rival in the second. Only someone who has seen both sides can tell, and that is what a checkpoint says. A longer `lifetime` moves the limit, and gives leavers longer.
 
+**Challenged** on paper, by someone who had not written that. To demand every member's signature does not help, since after the expiry any number of them may be hostile. Nor does a member's proof that it still holds its endpoint or the section's state, since leavers keep both. The argument stands.
+
 **Test.** `TestAnOutageLongerThanAKeysLifeHealsByItself`, in the simulator, is expected to fail for the long outages. It also checks that a checkpoint heals them.
 
 **Cost.** None.
