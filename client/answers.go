@@ -264,6 +264,9 @@ func (a *answers) lookOn(ctx context.Context, drain bool) error {
 	if err != nil {
 		return err
 	}
+	// An answer outlasts the onlooker, and must not keep the room of the other files that the onlooker has read.
+	onlooker.spool = a.c.spool
+	defer func() { onlooker.assemblers = nil }()
 	err = onlooker.eachLetter(ctx, drain, func(letter Letter) bool {
 		letter.Awaited = true
 		a.add(&letter)

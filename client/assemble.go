@@ -26,7 +26,6 @@ const (
 type assembler struct {
 	proof      Proof
 	c          *Client
-	spool      *spool
 	endings    *endings
 	unfinished map[mail.Stream]*incoming
 	missed     map[Identity]uint64 // that parts have reported, until the sender's next letter
@@ -49,7 +48,7 @@ func newAssemblers(c *Client) map[Proof]*assembler {
 	assemblers, endings := map[Proof]*assembler{}, openEndings(c)
 	for _, proof := range []Proof{BySection, BySender} {
 		assemblers[proof] = &assembler{
-			proof: proof, c: c, spool: &spool{dir: c.config.spoolDir()}, endings: endings,
+			proof: proof, c: c, endings: endings,
 			unfinished: map[mail.Stream]*incoming{}, missed: map[Identity]uint64{}, lost: map[Identity]uint64{},
 		}
 	}
@@ -160,7 +159,7 @@ func (a *assembler) add(ctx context.Context, l *Letter, part *mail.Part) error {
 	followsGap := stream.IsSequel() && after.Number == 0 && a.unfinished[stream] == nil
 	if part.Index == 0 || followsGap {
 		a.sift(ctx)
-		f := &incoming{envelope: part.Envelope, stream: stream, after: after, content: a.spool.newContent()}
+		f := &incoming{envelope: part.Envelope, stream: stream, after: after, content: a.c.spool.newContent()}
 		f.first, a.unfinished[stream] = part.Index, f
 		a.bind(f, stream, after, l.Parts()-part.Index)
 	}
