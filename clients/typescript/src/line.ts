@@ -1,7 +1,6 @@
 // The client's own line: docs/api.md, "Slow lines".
 
 import { Deadline, sleep } from "./patience.js";
-import type { Hex } from "./wire.js";
 
 /** The milliseconds for a byte on the slowest line allowed for: 256 kbit/s, less the headers. */
 const slowestByte = 0.036;
@@ -62,41 +61,6 @@ export class Uplink {
       else this.uploads.delete(upload);
     }
     return bytes;
-  }
-}
-
-/** The line is busy if a round of a second brings so many bytes of pages that are not whole yet: 128 kbit/s. */
-const busyBytes = 16_000;
-
-/** A member's bytes count for so many rounds, unless they bring a new message. */
-const longestPage = 15;
-
-/** Tells whether a drain waits for its own line. A second member would then send the same mail over the same line. */
-export class Downlink {
-  private readonly arrived = new Map<Hex, number>();
-  private readonly rounds = new Map<Hex, number>();
-
-  arriving(member: Hex, bytes: number): void {
-    if (this.roundsOf(member) < longestPage) this.arrived.set(member, (this.arrived.get(member) ?? 0) + bytes);
-  }
-
-  /** Counts the rounds in which a member has sent bytes that have brought no new message yet. */
-  roundsOf(member: Hex): number {
-    return this.rounds.get(member) ?? 0;
-  }
-
-  /** Lets a member's bytes count afresh. */
-  forgive(member: Hex): void {
-    this.rounds.delete(member);
-  }
-
-  /** Ends a round. If that has kept the line busy, it returns those of its senders that go on, the largest first. */
-  senders(goesOn: (member: Hex) => boolean): Hex[] {
-    const arrived = [...this.arrived].sort(([, a], [, b]) => b - a);
-    this.arrived.clear();
-    for (const [member] of arrived) this.rounds.set(member, this.roundsOf(member) + 1);
-    if (arrived.reduce((sum, [, bytes]) => sum + bytes, 0) < busyBytes) return [];
-    return arrived.map(([member]) => member).filter(goesOn);
   }
 }
 

@@ -11,7 +11,7 @@ import { partSize, plaintextOf } from "../src/envelope.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, type Mail, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
-import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, start, Stream } from "../src/mail.js";
+import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream } from "../src/mail.js";
 import { Order } from "../src/order.js";
 import { Section } from "../src/section.js";
 import { sequelOf } from "../src/sequel.js";
@@ -53,6 +53,8 @@ function nothingAcknowledged(body: Uint8Array): Response {
 interface Call {
   host: string;
   salvage: boolean;
+  /** The number in the request's first cursor. */
+  seen: number;
   say(response: { runs?: { messages: string[] }[]; holders?: string[] }): boolean;
   caughtUp(withheld?: Stream[]): void;
   end(): void;
@@ -61,7 +63,7 @@ interface Call {
 /** Returns an inbox whose members' Reads go to `serve`. */
 function inboxAt(
   t: TestContext, serve: (call: Call) => void,
-  store = memoryStore(), records = new Map(), closer = new AbortController(),
+  store = memoryStore(), records = new Map(), closer = new AbortController(), salvaging = true,
 ): Inbox {
   mockFetch(t, async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     if (url.endsWith("/Marks")) return nothingAcknowledged(body);
@@ -77,7 +79,7 @@ function inboxAt(
       return open && !signal.aborted;
     };
     serve({
-      host, salvage,
+      host, salvage, seen: Number(decode(Seen, base64.decode(seen))[0]?.number ?? 0),
       say: (value) => (fields.push(...(value.runs ?? []).flatMap(({ messages }) => messages)), say(value)),
       caughtUp(streams = []) {
         const withheld = streams.map((stream) => base64.encode(encode(Stream, stream)));
@@ -96,8 +98,10 @@ function inboxAt(
     verifier: { home, network: { revisions: [{ anchors: [] }] } },
     turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
   });
-  return new Inbox(section, bob, records, true, unlisted(true));
+  return new Inbox(section, bob, records, salvaging, unlisted(true));
 }
+
+const plainInboxAt = (t: TestContext, serve: (call: Call) => void) => inboxAt(t, serve, undefined, undefined, undefined, false);
 
 /** Reads until the wanted letter comes or so many seconds have passed, and returns how many it took. */
 async function secondsToRead(t: TestContext, untilEmpty: boolean, limit: number, serve: (call: Call) => void): Promise<number> {
@@ -129,6 +133,88 @@ test("a member cannot keep a reader to itself", async (t) => {
   const seconds = await secondsToRead(t, true, 20, (call) => (call.host === "member0" ? feed(call) : (call.say({ runs: [wanted] }), call.caughtUp())));
   assert.ok(seconds < 20);
 });
+
+/** Puts something between a reader and the members that `inboxAt` has set up. */
+function between(t: TestContext, through: (direct: typeof fetch, url: string, request: RequestInit) => Promise<Response>): void {
+  const direct = globalThis.fetch;
+  t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => through(direct, url, request));
+}
+
+/** Has all answers share 256 kbit/s, a packet of each in turn, except in the seconds in which the line is cut. */
+function slowLine(t: TestContext, cut: (second: number) => boolean): void {
+  const [packet, waiting] = [4000, [] as (() => boolean)[]];
+  let ticks = 0;
+  setInterval(() => {
+    for (let used = cut(ticks++ / 8); !used && waiting.length > 0; ) used = waiting.shift()!();
+  }, 125);
+  between(t, async (direct, url, request) => {
+    const response = await direct(url, request);
+    async function transform(chunk: Uint8Array, to: TransformStreamDefaultController): Promise<void> {
+      for (let rest = chunk; rest.length > 0 && !request.signal!.aborted; rest = rest.subarray(packet)) {
+        await new Promise<void>((resolve) => waiting.push(() => (resolve(), !request.signal!.aborted)));
+        to.enqueue(rest.subarray(0, packet));
+      }
+    }
+    return url.endsWith("/Read") ? new Response(response.body!.pipeThrough(new TransformStream({ transform }))) : response;
+  });
+}
+
+/** Counts what some readings yield within so many seconds, up to the number wanted. */
+async function countRead(t: TestContext, readings: AsyncIterable<Mail>[], wanted: number, seconds: number): Promise<number> {
+  let read = 0;
+  void Promise.allSettled(readings.map(async (reading) => {
+    for await (const _ of reading) read++;
+  }));
+  for (let ticks = 0; ticks < 8 * seconds; ticks++, t.mock.timers.tick(125)) {
+    await settle(5);
+    if (read >= wanted) break;
+  }
+  return read;
+}
+
+for (const { name, pages, readings, untilEmpty, cutFor } of [
+  { name: "a drain recovers from a cut of its slow line", pages: [2, 2, 4, 8], readings: 1, untilEmpty: true, cutFor: 10 },
+  { name: "drains share a slow line", pages: [2], readings: 10, untilEmpty: true, cutFor: 0 },
+  { name: "followers share a slow line", pages: [2], readings: 10, untilEmpty: false, cutFor: 0 },
+]) {
+  test(name, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    const runs = pages.map(writer("x".repeat(60_000)));
+    const before = (page: number) => pages.slice(0, page).reduce((sum, count) => sum + count, 0);
+    const inbox = plainInboxAt(t, (call) => {
+      for (const run of runs.filter((_, page) => before(page) >= call.seen)) call.say({ runs: [run] });
+      call.caughtUp();
+    });
+    slowLine(t, (second) => second >= 5 && second < 5 + cutFor);
+    const wanted = readings * before(pages.length);
+    const all = Array.from({ length: readings }, () => inbox.receive({ untilEmpty }));
+    assert.equal(await countRead(t, all, wanted, cutFor + (2 * wanted * 60_000) / 32_000), wanted);
+  });
+}
+
+test("a pause in a page does not have a drain ask every member for it", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const [run, asked] = [writer("x".repeat(60_000))(2), new Set<string>()];
+  const inbox = plainInboxAt(t, (call) => (asked.add(call.host), call.say({ runs: [run] })));
+  slowLine(t, (second) => second >= 1 && second < 2);
+  assert.equal(await countRead(t, [inbox.receive({ untilEmpty: true })], 2, 6), 2);
+  assert.deepEqual([...asked], ["member0"]);
+});
+
+for (const second of [1, 10, 17, 24, 29]) {
+  test(`a follower leaves members that fall silent after ${second} s`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    const [wanted, silent] = [writer("wanted")(), new Set<string>()];
+    setTimeout(() => silent.add("member0").add("member1"), 1000 * second);
+    const inbox = plainInboxAt(t, (call) => (silent.size > 0 && call.say({ runs: [wanted] }), call.caughtUp()));
+    between(t, async (direct, url, request) => {
+      const { signal } = request;
+      if (silent.has(new URL(url).host)) await new Promise((_, reject) => signal!.addEventListener("abort", () => reject(signal!.reason)));
+      return url.endsWith("/Ping") ? Response.json({}) : direct(url, request);
+    });
+    assert.equal(await countRead(t, [inbox.receive({})], 1, second + 20), 1);
+  });
+}
 
 const streamOf = ({ key }: Identity, nonce = "01"): Stream => ({ sender: key, recipient: bob.address, nonce: nonce.repeat(8) });
 
