@@ -6,21 +6,26 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api/mux"
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 	"github.com/lanternet/lanternet/internal/daemon/inward"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // Transport keeps one connection to each node in use, which carries all calls to that node.
-// Any number of clients may share it. Its fields are optional, and must be set before it is first used.
+// Any number of clients may share it, and then their readings make room for each other on a slow line.
+// Its fields are optional, and must be set before it is first used.
 type Transport struct {
 	// DialContext has the last word on where to connect. Without one, a client of a public network dials no private address that it was not given.
 	// It then also heeds HTTPS_PROXY, HTTP_PROXY and NO_PROXY.
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
 	TLSClientConfig *tls.Config
+
+	downlink clientcore.Downlink
 
 	mu      sync.Mutex
 	pools   map[quorum.Hash]*mux.Pool // by the network whose nodes have named their URLs, and zero for those that need no care
@@ -61,7 +66,8 @@ func (t *Transport) pool(network *chain.Network, given bool) *mux.Pool {
 		t.pools = map[quorum.Hash]*mux.Pool{}
 	}
 	if t.pools[guarded] == nil {
-		t.pools[guarded] = &mux.Pool{Dial: dial, TLS: t.TLSClientConfig}
+		carry := func(bytes int) { t.downlink.Carry(time.Now(), bytes) }
+		t.pools[guarded] = &mux.Pool{Dial: dial, TLS: t.TLSClientConfig, Progress: carry}
 	}
 	return t.pools[guarded]
 }

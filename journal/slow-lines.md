@@ -21,6 +21,35 @@ Smaller first pages alone, with bytes not yet counted, took the first row to 19 
 
 A node cannot take back what it has written to its socket, and acknowledgements would wait behind that. So the Go client gives no new call to a connection on which a frame has taken 0.3 s, and closes it with its last call.
 
+## Copies of one page
+
+Those rules failed as soon as two readings shared a line, or one line paused ([HG91](bugs/HG91.md), [HG92](bugs/HG92.md), [HG93](bugs/HG93.md), [HG94](bugs/HG94.md)).
+Both the 128 kbit/s and the 15 s assumed that a page has the line to itself. Each copy made that less true, and so caused the next.
+
+| Option | Verdict |
+|---|---|
+| Count all readings' bytes, and put every alarm off while they come | Not built. One trickling member, or one busy identity, would end all audits of a gateway. |
+| Double a reading's patience after each try | Not built. The copies still grow with the backlog. |
+| A `Read` that only says whether there is more | Not built. It changes the API, and a reader must still decide when to fetch a page elsewhere. |
+| Ration the requests to further members while the line is busy | Chosen: one in 15 s for the whole `Transport`, and two more for each that is answered within a second. So a line that only seems busy soon allows them all. |
+
+When several members send at once, the one that has come furthest goes on, if it keeps half the pace of the fastest. Its limit is the size of a page, and not a time.
+A first version also hung up on silent members that had been sent 10,000 cursors. It then sent those again after each turn, and `TestManyStreamsOnASlowLine/Drain` ran out of its 750 s. It takes 571 s, and took 576 s before.
+
+That version also lifted the ration whenever the bytes paused. With 30 identities and 13 members at 512 kbit/s, one pause had every reading drop its member twice, and 70 s of mail took 240 s.
+A line now allows one request a second for 15 s after it was busy, and a follower keeps a member that has begun a page. That case takes 136 and 140 s. In its first 45 s over half of the bytes are not mail: each identity fetches its own proofs and list of devices.
+
+TypeScript counts the bytes of its whole process, but each drain has its own ration. Each of its calls has a connection, so a page does not wait behind another, and an abort ends it.
+
+| Real processes, one run each | The line needs | Before | Now |
+|---|---|---|---|
+| A gateway with 20 identities, 1 Mbit/s | 24 s | 12 of 80 letters in 305 s | 31 s |
+| 200 identities, 10 Mbit/s | 16 s | 456 of 600 in 309 s | 23 s |
+| 4 identities, 256 kbit/s | 44 s | None in 303 s | 63 s |
+| Leases beside a wait for a reply, 256 kbit/s | 94 s for both | Neither in 420 s | 131 s |
+| 3 MB at 256 kbit/s, with a cut of 10 s or 25 s at 64 kbit/s | 104 or 113 s | 5 of 16 readers in 330 s | 116 to 168 s |
+| A TypeScript drain of 1.5 MB, 25 members, 256 kbit/s | 47 s | Not in 240 s | 67 to 69 s |
+
 ## Sending
 
 `fetch` does not tell how many bytes have left, and a kernel's buffer hides it from Go. So both clients estimate their line from how long a call takes, offer a few seconds of mail at a time, and allow twice that.

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"iter"
 	"log/slog"
 	"math/rand/v2"
@@ -33,6 +34,8 @@ type Config struct {
 	Censuses []*chain.Census
 	// Memory, unless nil, is where the verifier keeps its records. It may hold some already.
 	Memory kv.Store
+	// Downlink, unless nil, is shared with the other machines on the same line.
+	Downlink *Downlink
 	// Entropy seeds the machine's choices, none of which is secret.
 	Entropy uint64
 	Log     *slog.Logger
@@ -99,6 +102,7 @@ type Machine struct {
 	calls    map[call.ID]*exchange
 	lastCall call.ID
 
+	downlink  *Downlink
 	trust     trust
 	section   section
 	sender    sender
@@ -116,6 +120,7 @@ func New(config Config, now time.Time) (*Machine, error) {
 		network: config.Network, home: config.Home, log: config.Log, now: now,
 		rand: rand.New(rand.NewPCG(config.Entropy, 0)), calls: map[call.ID]*exchange{},
 	}
+	m.downlink = cmp.Or(config.Downlink, new(Downlink))
 	m.sender = sender{m: m, window: maxOpen}
 	if err := m.trust.open(m, &config); err != nil {
 		return nil, err

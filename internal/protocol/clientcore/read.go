@@ -26,7 +26,7 @@ type reader struct {
 	salvager *salvager // nil unless the application takes mail on its sender's word
 	wanted   bool      // the application waits for a letter
 	news     []*news
-	downlink downlink
+	arrivals arrivals
 	alarm    timer.Timer
 	rang     bool // the alarm has, and the policy is yet to be told
 	known    map[mail.Stream]bool
@@ -58,7 +58,7 @@ type readPolicy interface {
 	start()
 	hear(*news)          // after its letters have been yielded
 	ring()               // the alarm
-	wait()               // in place of that, while the line is busy
+	thin()               // pages have been arriving for a quietTime
 	uploaded()           // a large request has left
 	paged(*subscription) // all of a page has been heard
 	stuck()              // letters are parked, and a member has nothing more
@@ -141,7 +141,7 @@ func (r *reader) next() {
 }
 
 func (r *reader) setAlarm(after time.Duration) {
-	r.rang = false
+	r.rang, r.arrivals.putOff = false, 0
 	r.m.set(&r.alarm, &r.task.scope, after, func() {
 		r.rang = true
 		r.work()
@@ -163,12 +163,8 @@ func (r *reader) work() {
 			r.takeNews()
 		case r.salvager != nil && len(r.salvager.finds) > 0:
 			r.salvager.takeFind()
-		case r.rang && r.lineBusy() > 0:
-			r.setAlarm(min(r.lineBusy(), quietTime))
-			r.policy.wait()
 		case r.rang:
-			r.rang = false
-			r.policy.ring()
+			r.answerAlarm()
 		default:
 			return
 		}
@@ -208,10 +204,11 @@ func (r *reader) takeNews() {
 		r.drop(s, n.err)
 	case newsCaughtUp:
 		r.task.trouble, s.heard, s.caughtUp = nil, true, true
+		r.arrivals.latest = time.Time{} // other members will have little to send
 		r.m.resume(s.call)
 	case newsRun:
 		if n.fresh > 0 {
-			delete(r.downlink.since, s.member)
+			delete(r.arrivals.unproven, s.member)
 		}
 		r.task.trouble, s.heard, s.served[n.stream] = nil, true, n.last
 		if !r.known[n.stream] {
@@ -279,6 +276,7 @@ type subscription struct {
 	size            int       // of the cursors in that
 	heard, caughtUp bool
 	arrived         int                           // bytes, as far as they were seen arriving
+	recent          int                           // those in the present contest
 	opened          map[mail.Stream]mail.Position // how far its runs have been verified
 	served          map[mail.Stream]uint64        // and yielded
 }
@@ -308,6 +306,7 @@ func (s *subscription) fail(err error) {
 
 func (s *subscription) hear(event call.Event, err error) {
 	s.answered()
+	s.noteAnswer(event)
 	if err != nil {
 		s.r.doubt(s.recipient.device, err)
 		s.fail(err)

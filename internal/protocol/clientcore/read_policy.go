@@ -26,11 +26,12 @@ type follower struct {
 	checked  time.Time     // when it began, or last judged its member
 	putOff   time.Duration // for how long it has since waited for marks
 
-	primary  *subscription // nil between two
-	auditor  *subscription // nil between audits
-	audited  []*member
-	interval time.Duration
-	owed     *news // the first mail that an auditor had before the primary
+	primary   *subscription // nil between two
+	auditor   *subscription // nil between audits
+	audited   []*member
+	interval  time.Duration
+	owed      *news // the first mail that an auditor had before the primary
+	unaudited bool  // an audit has had to leave the line to the primary
 }
 
 func (f *follower) start() {
@@ -124,12 +125,14 @@ func (f *follower) ring() {
 		f.stuck()
 		return
 	}
-	if !primary.heard || (f.owed != nil && primary.served[f.owed.stream] < f.owed.last) {
+	silent := !primary.heard && !primary.begun()
+	if silent || (f.owed != nil && primary.served[f.owed.stream] < f.owed.last) {
 		f.drop(primary, errSilent)
 		f.restart()
 		return
 	}
-	if f.salvager != nil && f.auditor != nil && !f.auditor.heard {
+	unanswered := f.auditor != nil && !f.auditor.heard
+	if unanswered && (f.salvager != nil || f.auditor.begun()) { // the next audit's page would be no faster
 		f.stuck()
 		return
 	}
@@ -181,7 +184,7 @@ type drainer struct {
 	done     map[*member]chain.Ref     // have nothing more, and were serving under this key
 	named    map[*member][]mail.Stream // those of them that withhold some streams
 	asked    map[*member]bool
-	uploads  map[attempt]int       // the large requests since the last new letter
+	uploads  map[attempt]int       // the large requests and the outrun pages since the last new letter
 	turns    map[*member]time.Time // when each first served a new letter
 	rested   map[*member]bool      // have had their turns
 	open     []*subscription
@@ -429,7 +432,7 @@ func (d *drainer) ring() {
 	// While it waits for a quorum's marks, further members would only each run a round for the same letters.
 	recalls := len(d.recalling) > 0 && (d.waited < stalls/2 || d.m.section.busy())
 	if !d.choosing && !recalls && !uploading { // or it is not the members that are slow
-		d.spare += max(d.needed(), len(d.open))
+		d.spare += max(d.neededNow(), len(d.open))
 	}
 	clear(d.asked)
 	for m := range d.done {

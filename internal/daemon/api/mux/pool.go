@@ -25,6 +25,8 @@ type Pool struct {
 	Dial      func(ctx context.Context, network, address string) (net.Conn, error)
 	TLS       *tls.Config
 	Addresses func() ([]net.Addr, error)
+	// Progress, if set, is told of a slow response's bytes when no call is: see WithProgress. The call may have ended.
+	Progress func(bytes int)
 
 	countRetransmits func(net.Conn) int // stands in for the kernel, in a test
 

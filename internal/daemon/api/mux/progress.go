@@ -53,12 +53,15 @@ func (a *arrival) report() {
 	c := a.conn
 	c.pool.mu.Lock()
 	x := c.calls[id]
+	c.expected, c.pinged = time.Now(), false // the answer to a ping would wait behind this frame
 	if time.Since(a.began) >= slowFrame {
 		c.retire()
 	}
 	c.pool.mu.Unlock()
 	if x != nil && x.progress != nil {
 		x.progress(a.untold)
+	} else if c.pool.Progress != nil {
+		c.pool.Progress(a.untold)
 	}
 	a.untold, a.reported = 0, time.Now()
 }
