@@ -101,8 +101,8 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.membership.Marked(from, m)
 	case *peer.Deposit:
 		n.membership.Recovery.Deposits.Receive(from, m)
-		if to, restored := n.membership.Recovery.Deposits.RestoredTo(); restored {
-			n.path.inbox.Refill.Start(to)
+		if n.membership.Recovery.Deposits.Restored() {
+			n.path.inbox.Refill.Start()
 		}
 	case *peer.CheckKey:
 		n.membership.Recovery.Deposits.Return(from)

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -179,6 +180,89 @@ func TestNoDrainIsCompleteBeforeTheLostMailIsBack(t *testing.T) {
 			w.run(time.Minute)
 			expect(1, true)
 		})
+	}
+}
+
+// The keepers are off when the section is restored, and so can show that only later.
+func TestARestoreIsShownLate(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(w *network, restored []*node){
+		"Control": func(*network, []*node) {},
+		"AfterRestarts": func(w *network, restored []*node) {
+			for range 20 {
+				w.startAll(restored)
+				w.run(15 * time.Second)
+			}
+		},
+		"NewCountersComeFirst": func(w *network, _ []*node) {
+			w.pass = losing[*peer.CheckKey]
+			w.revive()
+			w.run(time.Minute)
+			w.pass = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			w.run(time.Minute)
+			restored := w.restoreLast(func() {
+				w.must("a letter", w.sendOnce(0))
+				stop(w.nodes[:seats])
+			})
+			w.run(30 * time.Second)
+			meanwhile(w, restored)
+			w.revive()
+			if w.run(time.Minute); !w.drainsWhole(restored[0], 1) {
+				t.Fatal("the letter has not come back")
+			}
+
+			stop(restored)
+			w.startAll(restored[1:])
+			if w.run(10 * time.Second); w.sendOnce(1) != nil {
+				t.Error("a later power cut is taken for a restore")
+			}
+		})
+	}
+}
+
+func (w *network) drainsWhole(member *node, want int) bool {
+	letters, complete := w.drain(member)
+	return complete && letters == want
+}
+
+// The restored members hear nothing of each other's mail, so each has to find that log itself.
+func TestMailIsRefilledFromTheOnlyLogThatHasIt(t *testing.T) {
+	t.Parallel()
+	for keeper := range seats {
+		w := newNetwork(t, 1)
+		w.run(time.Minute)
+		s := w.writer(0)
+		restored := w.restoreLast(func() { w.must("a letter", w.try(s.write(1, 1))) })
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if page, ok := m.(*peer.Retained); ok && from != w.nodes[keeper] {
+				page.Messages = nil
+			}
+			return !is[*peer.Propose](m) || !slices.Contains(restored, from)
+		}
+		if w.run(20 * time.Second); w.recordedAt(restored, &s) < seats {
+			t.Errorf("%d members have found the log of member %d", w.recordedAt(restored, &s), keeper)
+		}
+	}
+}
+
+// A counter never falls, so it stays ahead of a clock that has been put right.
+func TestMailIsRefilledThoughTheCountersAreAheadOfTheClock(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.run(time.Minute)
+	for _, n := range w.nodes[seats:] {
+		n.store.Put(kv.Key(kv.Self, []byte("mark")), wire.Encode(&peer.Mark{At: w.now.Add(time.Hour).UnixMilli()}))
+	}
+	w.startAll(w.nodes[seats:])
+	w.run(time.Minute)
+	restored := w.restoreLast(func() { w.must("a letter", w.sendOnce(0)) })
+	if w.run(time.Minute); !w.drainsWhole(restored[0], 1) {
+		t.Error("the letter has not come back")
 	}
 }
 

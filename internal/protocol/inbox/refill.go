@@ -24,6 +24,8 @@ const (
 	refillStep = 5 * time.Second
 	// A source has refillWait for any further page or certificate.
 	refillWait = 4 * delivery.ReclaimFor
+	// Between them a section's members try about refillLogs logs of a source, before they take it to have nothing.
+	refillLogs = 50
 	// maxUncertified streams may be left without a certificate before a pass is given up.
 	maxUncertified = 1024
 	// Drains wait for a refill for at most drainsWait. Readers hold some new mail until a drain is complete, and one
@@ -34,39 +36,32 @@ const (
 // Refill fetches the mail that a restored section has lost from its sources, which retain it for a while.
 //
 // Each member that knows of the restore reads the log of one member of every other section, latest first. That is a
-// pass. Logs have holes and members lie, so a pass that shows any lost mail is followed by another, at a member drawn
-// anew. A message goes on the disk only under a new certificate from its source.
+// pass. Logs have holes and members lie, so passes go on, each at another member, until some in a row show no lost
+// mail. A message goes on the disk only under a new certificate from its source.
 type Refill struct {
 	*delivery.Member
 	runs refillRuns
 
 	started bool // in this run
-	task    refillTask
+	began   time.Time
 	timer   env.Timer
 	queued  []*refillSource // for their next page
 	asked   []*refillSource // for a page, or for its certificates
 	resting []*refillSource // between two passes
 }
 
-// refillTask is saved until the refill ends. After a restart nothing else would show the restore.
-type refillTask struct {
-	from  uint64 // the cursor from which mail may have been lost
-	began time.Time
-}
-
-var refillKey = kv.Key(kv.Self, []byte("refill"))
-
-// Code implements the canonical encoding.
-func (t *refillTask) Code(c *wire.Coder) {
-	c.Uint(&t.from)
-	c.Time(&t.began)
-}
+// refillKey holds when a refill began, until it ends. After a restart nothing else would show the restore.
+var refillKey = kv.Key(kv.Self, []byte("refilling since"))
 
 // refillSource is a section, and the pass over one of its logs.
 type refillSource struct {
 	prefix   address.Prefix
 	pause    time.Duration // before this pass
 	deadline time.Time     // of what it was asked for, or of its rest
+	// tried are the members that have been silent or shown nothing, since a pass last showed lost mail. Clean says that
+	// not all of those were silent.
+	tried []quorum.PublicKey
+	clean bool
 
 	member      chain.Contact
 	ask         peer.AskRetained     // for the next page. Its Before is zero after the last
@@ -75,23 +70,27 @@ type refillSource struct {
 	showedLoss  bool
 }
 
-// Start begins, once in a run, at a node whose disk has been restored to some time.
-func (f *Refill) Start(restoredTo time.Time) {
+// anew returns the source as it is before another pass.
+func (s *refillSource) anew() *refillSource {
+	return &refillSource{prefix: s.prefix, pause: s.pause, tried: s.tried, clean: s.clean}
+}
+
+// Start begins, once in a run, at a node whose disk has been restored. It reads the logs whole, since no time on that
+// disk need be true.
+func (f *Refill) Start() {
 	if f.started {
 		return
 	}
-	from := stream.CursorAt(restoredTo.Add(-f.Env.Net.Params.Skew - time.Minute))
-	if f.timer.Running() {
-		from = min(from, f.task.from) // the disk is from the middle of an earlier refill
-	}
-	f.started = true
-	f.Env.Store.Put(refillKey, wire.Encode(&refillTask{from, chain.Millis(f.Env.Now)}))
+	f.started, f.began = true, chain.Millis(f.Env.Now)
+	f.Env.Store.Put(refillKey, wire.Encode(wire.Func(f.codeBegan)))
 	f.resume()
 }
 
-// resume takes up the saved task from its beginning, if there is one.
+func (f *Refill) codeBegan(c *wire.Coder) { c.Time(&f.began) }
+
+// resume takes up the saved refill from its beginning, if there is one.
 func (f *Refill) resume() {
-	if saved := kv.Load(f.Env.Store, refillKey, &f.task); saved {
+	if saved := kv.Load(f.Env.Store, refillKey, wire.Func(f.codeBegan)); saved {
 		f.queued, f.asked, f.resting = []*refillSource{{}}, nil, nil
 		f.step()
 	}
@@ -99,7 +98,7 @@ func (f *Refill) resume() {
 
 // step repeats what has had no answer, and acts on the deadlines.
 func (f *Refill) step() {
-	age := f.Env.Now.Sub(f.task.began).Abs()
+	age := f.Env.Now.Sub(f.began).Abs()
 	over := age > f.RetainedFor() || len(f.queued)+len(f.asked)+len(f.resting)+len(f.runs.order) == 0
 	f.Refilling = !over && age < drainsWait
 	if over {
@@ -120,7 +119,7 @@ func (f *Refill) step() {
 		case len(s.page) > 0:
 			f.consume(s)
 		case overdue:
-			f.queued = append(f.queued, &refillSource{prefix: s.prefix, pause: s.pause})
+			f.queued = append(f.queued, s.anew())
 			f.vacate(s)
 		case s.member != (chain.Contact{}):
 			f.Env.Send(s.member, new(s.ask))
@@ -161,7 +160,7 @@ func (f *Refill) halve(s *refillSource) bool {
 	return true
 }
 
-// located begins a pass.
+// located begins a pass, unless there have been enough.
 func (f *Refill) located(s *refillSource) {
 	if !slices.Contains(f.asked, s) || s.member != (chain.Contact{}) {
 		return
@@ -171,9 +170,18 @@ func (f *Refill) located(s *refillSource) {
 		return
 	}
 	members, _ := f.Trust.Members(s.prefix.First())
-	if member, ok := f.Env.Pick(members); ok {
-		s.member, s.uncertified = member, map[mail.Stream]bool{}
-		s.ask = peer.AskRetained{From: f.task.from, Before: math.MaxUint64}
+	untried := slices.DeleteFunc(slices.Clone(members), func(n chain.Node) bool { return slices.Contains(s.tried, n.Key) })
+	enough := len(untried) == 0 || len(s.tried)*len(f.Atlas.Own().Roster) >= refillLogs
+	if s.clean && enough {
+		f.vacate(s)
+		return
+	}
+	if len(untried) == 0 {
+		untried, s.tried = members, nil
+	}
+	if member, ok := f.Env.Pick(untried); ok {
+		s.member, s.tried, s.uncertified = member, append(s.tried, member.Key), map[mail.Stream]bool{}
+		s.ask = peer.AskRetained{Before: math.MaxUint64}
 		f.askPage(s, refillStep)
 	}
 }
@@ -249,6 +257,9 @@ func (f *Refill) endPage(s *refillSource) {
 	case s.showedLoss:
 		pause := max(2*s.pause, refillStep)
 		f.resting = append(f.resting, &refillSource{prefix: s.prefix, pause: pause, deadline: f.Env.Now.Add(pause)})
+	default:
+		s.clean = true
+		f.queued = append(f.queued, s.anew())
 	}
 	f.vacate(s)
 }

@@ -19,7 +19,7 @@ func (o *Outbox) AskRetained(from quorum.PublicKey, m *peer.AskRetained) {
 			return
 		}
 		answer := &peer.Retained{ID: m.ID}
-		answer.Messages, answer.Next = o.Ledger.Retained.Page(key.Prefix, m.From, m.Before, delivery.PieceBytes)
+		answer.Messages, answer.Next = o.Ledger.Retained.Page(key.Prefix, m.Before, delivery.PieceBytes)
 		o.Env.Send(chain.Contact{Key: from}, answer)
 	})
 }

@@ -10,16 +10,15 @@ import (
 // AskRetained asks a source's member for the mail that a restored section has given receipts for.
 // The asker must be a member of Key.
 type AskRetained struct {
-	ID           uint64
-	Key          chain.Ref
-	From, Before uint64 // cursors of stream.Retained
+	ID     uint64
+	Key    chain.Ref
+	Before uint64 // a cursor of stream.Retained
 }
 
 // Code implements the canonical encoding.
 func (m *AskRetained) Code(c *wire.Coder) {
 	c.Uint(&m.ID)
 	m.Key.Code(c)
-	c.Uint(&m.From)
 	c.Uint(&m.Before)
 }
 

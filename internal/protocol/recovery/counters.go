@@ -36,6 +36,7 @@ type Counters struct {
 	outlived  bool         // see Outlived
 	owed      []chain.Node // are to have a counter in this turn, though the node has no promise for them
 	peers     term.PerPeer[kept]
+	gaps      gaps
 }
 
 // kept is the last counter that a peer has given this node.
@@ -49,6 +50,7 @@ type kept struct {
 func NewCounters(e *env.Env) *Counters {
 	c := &Counters{env: e, peers: term.PerPeer[kept]{}}
 	kv.Load(e.Store, counterKey, &c.written)
+	c.gaps = loadGaps(e.Store)
 	c.run, c.started, c.inherited = e.Rand.Uint64(), c.written.At, c.written.At
 	return c
 }
@@ -80,7 +82,11 @@ func (c *Counters) tagged(at int64, run uint64) peer.Mark {
 
 // advance writes a counter that is later than any that the disk has had, and than some other value.
 func (c *Counters) advance(after int64) {
-	c.written = c.tagged(max(c.written.At+1, after+1, c.env.Now.UnixMilli()), c.run)
+	next := c.tagged(max(c.written.At+1, after+1, c.env.Now.UnixMilli()), c.run)
+	if c.written.Run != c.run {
+		c.gaps.add(gap{uint64(c.written.At), uint64(next.At)})
+	}
+	c.written = next
 	c.env.Store.Put(counterKey, wire.Encode(&c.written))
 }
 

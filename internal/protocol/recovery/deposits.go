@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
@@ -25,14 +24,18 @@ type Deposits struct {
 	atlas    *atlas.Atlas
 	counters *Counters
 
-	restoredTo time.Time
+	restored bool
+	heard    []quorum.PublicKey // the keepers that have returned a counter, until the KeyCheck has passed
 }
 
-// RestoredTo returns when the node's disk was last written before this run, if a keeper has shown a later counter.
-func (d *Deposits) RestoredTo() (time.Time, bool) { return d.restoredTo, !d.restoredTo.IsZero() }
+// Restored reports whether a keeper has shown a counter that the node's disk has never had.
+func (d *Deposits) Restored() bool { return d.restored }
 
-// Leave gives a keeper the member's last synced counter.
+// Leave gives a keeper the member's last synced counter, unless that would replace one that may yet show a restore.
 func (d *Deposits) Leave(keeper chain.Contact) {
+	if !d.counters.gaps.checked && !slices.Contains(d.heard, keeper.Key) {
+		return
+	}
 	if d.counters.synced != nil && d.atlas.Own().Roster.Has(d.env.Self.Key) {
 		d.env.Send(keeper, &peer.Deposit{Mark: *d.counters.synced})
 	}
@@ -41,10 +44,20 @@ func (d *Deposits) Leave(keeper chain.Contact) {
 // Receive keeps a neighbour's counter, or checks one of the node's own that a keeper has returned.
 func (d *Deposits) Receive(from quorum.PublicKey, m *peer.Deposit) {
 	switch {
-	case m.Back && d.counters.outdates(&m.Mark, d.counters.started):
-		d.restoredTo = time.UnixMilli(d.counters.started)
-	case !m.Back && d.neighbour(from):
+	case m.Back:
+		d.check(from, &m.Mark)
+	case d.neighbour(from):
 		d.env.Store.Put(depositKey(from), wire.Encode(&m.Mark))
+	}
+}
+
+func (d *Deposits) check(keeper quorum.PublicKey, shown *peer.Mark) {
+	c := d.counters
+	if lacked := shown.At > c.started || c.gaps.contain(shown.At); lacked && c.outdates(shown, 0) {
+		d.restored = true
+	}
+	if !c.gaps.checked && d.neighbour(keeper) && !slices.Contains(d.heard, keeper) {
+		d.heard = append(d.heard, keeper)
 	}
 }
 

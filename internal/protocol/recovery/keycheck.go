@@ -85,11 +85,13 @@ func (c *KeyCheck) prepare() {
 // caughtUp is for a node that has caught up. Vouchers is how many of the members have passed the check.
 func (c *KeyCheck) caughtUp(vouchers int) {
 	c.passed = c.passed || vouchers >= c.Term.Roster.Witnesses()
-	if !c.passed {
-		c.turnToKey()
-		c.synced = true
-		c.ask()
+	if c.passed {
+		c.deposits.counters.gaps.noteChecked()
+		return
 	}
+	c.turnToKey()
+	c.synced = true
+	c.ask()
 }
 
 func (c *KeyCheck) turnToKey() {
@@ -151,6 +153,7 @@ func (c *KeyCheck) toAsk(neighbour *atlas.Section, all bool) (members []chain.Co
 
 func (c *KeyCheck) pass() {
 	c.passed = true
+	c.deposits.counters.gaps.noteChecked()
 	c.wake()
 }
 
@@ -173,7 +176,7 @@ func (c *KeyCheck) confirmed() bool {
 	if c.synced {
 		return c.answered()
 	}
-	_, restored := c.deposits.RestoredTo()
+	restored := c.deposits.Restored()
 	silent := slices.ContainsFunc(neighbours, func(n atlas.Section) bool { return len(c.toAsk(&n, false)) > 0 })
 	keepersHeard := !silent || c.Env.Now.Sub(c.heard).Abs() >= c.Env.Timeout() // one that is down must not hold up the section
 	return c.answered() && keepersHeard && !restored

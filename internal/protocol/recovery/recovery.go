@@ -54,6 +54,9 @@ type Recovery struct {
 // New starts a node's recovery. Attained is the generation that was kept outside the store, or nil.
 func New(p term.Parts, disk *Disk, counters *Counters, detector *health.Detector, attained *uint64) *Recovery {
 	(&founderCall{env: p.Env, atlas: p.Atlas, trust: p.Trust}).start()
+	if disk.fresh {
+		counters.gaps.noteChecked()
+	}
 	deposits := &Deposits{env: p.Env, atlas: p.Atlas, counters: counters}
 	catchUp := &CatchUp{env: p.Env, repair: p.Repair, term: p.Term, disk: disk}
 	return &Recovery{

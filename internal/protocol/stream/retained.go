@@ -34,8 +34,8 @@ func parseRetained(key []byte) (cursor uint64, recipient address.Address) {
 	return binary.BigEndian.Uint64(key[1:]), address.Address(key[1+8:])
 }
 
-// CursorAt returns the cursor of the first message that was released at some time, by the last call of Bound.
-func CursorAt(at time.Time) uint64 { return uint64(max(at.UnixNano(), 0)) }
+// cursorAt returns the cursor of the first message that was released at some time, by the last call of Bound.
+func cursorAt(at time.Time) uint64 { return uint64(max(at.UnixNano(), 0)) }
 
 func openRetained(store kv.Store) Retained {
 	r := Retained{store: store}
@@ -54,8 +54,8 @@ func (r *Retained) scan(visit func(key, value []byte) bool) {
 // Bound sets the time, the node's section and the log's size, and drops some of the messages that are past an age.
 // Until it is called, nothing is kept.
 func (r *Retained) Bound(now time.Time, own address.Prefix, limit int64, age time.Duration) {
-	r.next, r.own, r.limit = max(r.next, CursorAt(now)), own, limit
-	r.drop(CursorAt(now.Add(-age)))
+	r.next, r.own, r.limit = max(r.next, cursorAt(now)), own, limit
+	r.drop(cursorAt(now.Add(-age)))
 }
 
 // drop deletes a batch of the oldest messages, as far as they are before a cursor or beyond the limit.
@@ -87,11 +87,11 @@ func (r *Retained) keep(m *mail.Message) {
 	r.drop(0)
 }
 
-// Page returns the messages for a section that lie from one cursor up to before another, latest first, until they pass
-// a size. It also returns the cursor before which to go on, or zero at the end.
-func (r *Retained) Page(section address.Prefix, from, before uint64, size int) (page []mail.Message, next uint64) {
+// Page returns the messages for a section that lie before a cursor, latest first, until they pass a size.
+// It also returns the cursor before which to go on, or zero at the end.
+func (r *Retained) Page(section address.Prefix, before uint64, size int) (page []mail.Message, next uint64) {
 	for reads := 0; reads < pageReads && size > 0 && len(page) < MaxRun; {
-		key, seeks := r.last(max(from, r.first), min(before, r.next))
+		key, seeks := r.last(r.first, min(before, r.next))
 		if key == nil {
 			return page, 0
 		}
