@@ -142,45 +142,90 @@ func TestSourcesRefillASectionThatWasRestoredWhole(t *testing.T) {
 	}
 }
 
-// The source's pages are lost for two minutes.
+// expectDrain demands that a drain which begins now has so many letters, and counts toward a complete one or not.
+func (w *network) expectDrain(member *node, want int, complete bool) {
+	w.Helper()
+	letters, end := w.drainToEnd(member)
+	if counts := end != nil && end.Serving == w.status(member).Ref; letters != want || counts != complete {
+		w.Fatalf("a drain has %d letters, and is complete: %v", letters, counts)
+	}
+}
+
+// Each member gets one page of the 26 in five seconds.
 func TestNoDrainIsCompleteBeforeTheLostMailIsBack(t *testing.T) {
 	t.Parallel()
-	for _, meanwhile := range []string{"Nothing", "AllRestart", "AllAreRestoredAgain", "NoPageEverComes"} {
+	for _, meanwhile := range []string{"Nothing", "AllRestart", "AllAreRestoredAgain"} {
 		t.Run(meanwhile, func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, 1)
 			w.run(time.Minute)
-			last := w.restoreLast(func() {
-				w.must("a letter", w.sendOnce(0))
-				w.run(w.Params.Skew + 2*time.Minute)
-			})
-			expect := func(want int, complete bool) {
-				t.Helper()
-				letters, end := w.drainToEnd(last[0])
-				if counts := end != nil && end.Serving == w.status(last[0]).Ref; letters != want || counts != complete {
-					t.Fatalf("a drain has %d letters, and is complete: %v", letters, counts)
+			s, paged := w.writer(0), map[quorum.PublicKey]time.Time{}
+			w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+				if !is[*peer.Retained](m) {
+					return true
 				}
+				due := w.now.Sub(paged[to]) > 4*time.Second
+				if due {
+					paged[to] = w.now
+				}
+				return due
 			}
-			w.pass = losing[*peer.Retained]
-			w.run(5 * time.Second)
-			expect(0, false)
+			last := w.restoreLast(func() {
+				for range 26 {
+					w.must("some letters", w.try(s.write(2, mail.MaxPayload)))
+				}
+			})
+			w.run(20 * time.Second)
+			w.expectDrain(last[0], 0, false)
 			switch meanwhile {
 			case "AllRestart":
 				w.startAll(last)
 			case "AllAreRestoredAgain":
 				w.restoreLast(func() {})
 			}
-			w.run(time.Minute)
-			expect(0, false)
-			if meanwhile == "NoPageEverComes" {
-				w.run(10 * time.Minute)
-				expect(0, true) // see journal/bugs/KN7.md
-			}
+			w.run(30 * time.Second)
+			w.expectDrain(last[0], 0, false)
 			w.pass = nil
-			w.run(time.Minute)
-			expect(1, true)
+			w.run(30 * time.Second)
+			w.expectDrain(last[0], 52, true)
 		})
 	}
+}
+
+// Only one disk is old, and nothing is lost.
+func TestARefillThatBringsNothingHoldsUpNoDrainForLong(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	w.run(time.Minute)
+	last := w.nodes[3*seats:]
+	backup := last[0].store.Clone()
+	w.run(time.Minute)
+	stop(w.nodes[:seats])
+	last[0].store = backup
+	w.startAll(last)
+	w.run(22 * time.Second)
+	w.expectDrain(last[0], 0, true)
+}
+
+func TestAStreamThatHasPassedAGapIsRefilled(t *testing.T) {
+	t.Parallel()
+	w, s := losingALetter(t)
+	base := s.at
+	id := w.call(w.nodes[0], call.Send{Messages: s.write(1, 1)})
+	w.run(2 * time.Minute)
+	w.answeredAt(id, s.at)
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if page, ok := m.(*peer.Retained); ok { // the gap's letter is retained no longer
+			page.Messages = slices.DeleteFunc(page.Messages, func(m mail.Message) bool { return m.Number() == 1 })
+		}
+		return true
+	}
+	last := w.restoreLast(func() { w.must("two letters", w.try(s.write(2, 1))) })
+	w.run(30 * time.Second)
+	if w.recordedAt(last, inSequel(s, base)) < seats {
+		t.Fatal("the letters have not come back")
+	}
+	w.expectDrain(last[0], 3, true)
 }
 
 // The keepers are off when the section is restored, and so can show that only later.

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -28,9 +29,10 @@ const (
 	refillLogs = 50
 	// maxUncertified streams may be left without a certificate before a pass is given up.
 	maxUncertified = 1024
-	// Drains wait for a refill for at most drainsWait. Readers hold some new mail until a drain is complete, and one
-	// dead section or one liar anywhere keeps a refill going for hours.
-	drainsWait = 10 * time.Minute
+	// Drains wait for a refill until it has brought nothing for drainsPatience, and for at most drainsWait. Readers hold
+	// some new mail until a drain is complete, and a node also refills if only its own disk was restored.
+	drainsPatience = 3 * refillStep
+	drainsWait     = 10 * time.Minute
 )
 
 // Refill fetches the mail that a restored section has lost from its sources, which retain it for a while.
@@ -44,6 +46,7 @@ type Refill struct {
 
 	started bool // in this run
 	began   time.Time
+	paused  time.Time // when the node was last unable to fetch
 	timer   env.Timer
 	queued  []*refillSource // for their next page
 	asked   []*refillSource // for a page, or for its certificates
@@ -92,6 +95,7 @@ func (f *Refill) codeBegan(c *wire.Coder) { c.Time(&f.began) }
 func (f *Refill) resume() {
 	if saved := kv.Load(f.Env.Store, refillKey, wire.Func(f.codeBegan)); saved {
 		f.queued, f.asked, f.resting = []*refillSource{{}}, nil, nil
+		f.paused = f.Env.Now
 		f.step()
 	}
 }
@@ -100,7 +104,12 @@ func (f *Refill) resume() {
 func (f *Refill) step() {
 	age := f.Env.Now.Sub(f.began).Abs()
 	over := age > f.RetainedFor() || len(f.queued)+len(f.asked)+len(f.resting)+len(f.runs.order) == 0
-	f.Refilling = !over && age < drainsWait
+	_, serving := f.Atlas.Serving()
+	if !serving && f.Refilling {
+		f.paused = f.Env.Now
+	}
+	quiet := f.Env.Now.Sub(timer.Later(f.paused, f.runs.grown))
+	f.Refilling = !over && age < drainsWait && quiet < drainsPatience
 	if over {
 		f.queued, f.asked, f.resting = nil, nil, nil
 		f.runs.dropAll()
@@ -108,7 +117,7 @@ func (f *Refill) step() {
 		return
 	}
 	f.Env.Set(&f.timer, refillStep, f.step)
-	if _, serving := f.Atlas.Serving(); !serving {
+	if !serving {
 		return
 	}
 	f.runs.retry()
@@ -205,7 +214,7 @@ func (f *Refill) Page(from quorum.PublicKey, m *peer.Retained) {
 	}
 	s, size := f.asked[i], 0
 	s.ask.Before = m.Next
-	for _, message := range m.Messages {
+	for _, message := range f.forInboxes(m.Messages) {
 		// Another section's mail is left to that section, or a liar could keep its run waiting for a false end.
 		own := s.prefix.Contains(message.Stream.Owner(mail.Outbox)) && !s.uncertified[message.Stream]
 		if own && size < delivery.PieceBytes && f.runs.lacks(message.Stream, message.Number()) {
@@ -216,6 +225,17 @@ func (f *Refill) Page(from quorum.PublicKey, m *peer.Retained) {
 	}
 	s.deadline = f.Env.Now.Add(refillWait)
 	f.consume(s)
+}
+
+// forInboxes returns some messages as the inboxes would hold them, since a stream may have passed a gap before.
+func (f *Refill) forInboxes(retained []mail.Message) (own []mail.Message) {
+	for i, m := range retained {
+		if !m.Stream.IsSequel() {
+			name := f.Ledger.Sequels.For(m.Stream, m.Number())
+			own = append(own, name.Renumber(retained[i:i+1])...)
+		}
+	}
+	return own
 }
 
 // certified goes on with the page that awaits a checked certificate.

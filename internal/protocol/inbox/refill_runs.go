@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/round"
@@ -17,6 +18,7 @@ type refillRuns struct {
 
 	byStream map[mail.Stream]*refillRun
 	order    []*refillRun
+	grown    time.Time // when a run last did
 }
 
 // refillRun is the messages that an inbox lacks, up to an end.
@@ -29,7 +31,7 @@ type refillRun struct {
 
 // lacks reports whether a message is for an inbox of this section, and beyond its head.
 func (rs *refillRuns) lacks(name mail.Stream, number uint64) bool {
-	ours := !name.IsSequel() && rs.Atlas.Own().Prefix.Contains(name.Recipient)
+	ours := rs.Atlas.Own().Prefix.Contains(name.Recipient)
 	return ours && number > rs.Ledger.Get(mail.Inbox, name).Head.Number
 }
 
@@ -45,7 +47,9 @@ func (rs *refillRuns) add(m *mail.Message) (waits bool) {
 	case run.bodies == nil:
 		return true
 	case !rs.Space.TurnsAway():
-		run.bodies.Add(m)
+		if written := run.bodies.Add(m); written {
+			rs.grown = rs.Env.Now
+		}
 		rs.record(run)
 	}
 	return false

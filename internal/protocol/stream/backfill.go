@@ -21,13 +21,13 @@ func (l *Ledger) Backfill(name mail.Stream, certified mail.Position) *Backfill {
 // Whole reports whether no body is lacking.
 func (b *Backfill) Whole() bool { return b.next.Number <= b.ledger.Get(mail.Inbox, b.name).Head.Number }
 
-// Add writes a message, if it is the latest that is lacking.
-func (b *Backfill) Add(m *mail.Message) {
+// Add writes a message, if it is the latest that is lacking, and reports whether it has.
+func (b *Backfill) Add(m *mail.Message) bool {
 	if m.Number() != b.next.Number || b.Whole() {
-		return
+		return false
 	}
 	if position, err := b.ledger.Signatures.Check(m); err != nil || position != b.next {
-		return
+		return false
 	}
 	slot, bodies := SlotOf(mail.Inbox, b.name), &b.ledger.Bodies
 	if _, hash, _ := bodies.get(slot, b.next.Number); hash != b.next.Hash {
@@ -36,6 +36,7 @@ func (b *Backfill) Add(m *mail.Message) {
 		bodies.loosen(slot, b.next)
 	}
 	b.next = m.After
+	return true
 }
 
 // Close leaves the bodies that the inbox has not taken to the next sweep.

@@ -60,6 +60,16 @@ func (s *Sequels) Furthest(name mail.Stream) *Entry {
 	return furthest
 }
 
+// For returns the name of the open inbox in which the message with some original number belongs.
+func (s *Sequels) For(name mail.Stream, number uint64) mail.Stream {
+	for _, e := range slices.Backward(s.inboxes(name)) {
+		if e.Open() && e.Stream.Base.Number < number {
+			return e.Stream
+		}
+	}
+	return name
+}
+
 // Has reports whether any inbox of a stream has had the message with some original number, even as unverified.
 func (s *Sequels) Has(name mail.Stream, number uint64) bool {
 	return slices.ContainsFunc(s.inboxes(name), func(e *Entry) bool {
