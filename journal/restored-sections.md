@@ -17,7 +17,7 @@ Those that were not built were weighed on paper.
 | Does a restart wait for a neighbour before it serves? | Only if a member is missing | With all there, it has all that a restore within one key would leave. Any power cut beside a dead neighbour would stop the mail. |
 | May an expired key be renewed unchecked? | Yes | We first had it wait too, and a dozen tests of revivals failed. That link counts only by the operators' word. |
 | Where do sources keep the bodies? | In a log by time, for two renewal intervals and a 128th of `disk` | To leave them in the outbox saves a write, but every handover, trim and repair would have to know of them. |
-| Do drains wait for the return? | For up to ten minutes | Readers hold some new mail until a drain is complete. Without a bound, one dead section or one liar anywhere would hold that up for two hours. |
+| Do drains wait for the return? | While mail keeps coming, for up to ten minutes | Readers hold some new mail until a drain is complete. We first had drains wait for every source, and [one dead section held them up](bugs/HG97.md). |
 | Who starts the return? | Each restored member asks one member of every other section | A source would have to ask again about every stream, which doubles the cost of those with one message. |
 
 A source signs again only for a stream's last 256 messages. So the asker reads the log latest first, gets a certificate for each stream's end, and knows the rest by its hashes.

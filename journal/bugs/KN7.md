@@ -16,11 +16,11 @@ Drains wait for that fetching, and it goes on after a restart. On real processes
 
 - Nothing shows a restore in a network of one section, or from snapshots under 30 s old. A drain can then end without mail that has a receipt. In a network of one section the key can also fork, which [heals](LO27.md) if a holder returns.
 - A lone founder that is restored, and that no call reaches, [serves alone](KN9.md).
-- If every member is restored, drains can be complete before a keeper has shown that, which takes a round trip if one is up. They are also complete after ten minutes, whatever is yet to come.
+- If every member is restored, drains can be complete before a keeper has shown that, which takes a round trip if one is up. They are also complete [once nothing has come back for 15 s](HG97.md), and after ten minutes, whatever is yet to come.
 - Mail that no source retains is lost. So is the rest of its stream up to the restore, since that cannot be joined to the inbox.
 
 **Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer` and `TestAFounderThatIsRestoredAndCutOffServesNobody` are expected to fail.
 
 **Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts, [it needs a rescue](HG74.md). A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
-After a restore, drains and the mail that readers hold for one wait some 10 s in a small network, and up to ten minutes if any section is down or a member lies.
+After a restore, drains and the mail that readers hold for one wait until 15 s after the last mail has come back.
 Each message to another section is written once more at its source, which keeps up to a 128th of `disk` more. A member sends and stores 60 more bytes every ten seconds.

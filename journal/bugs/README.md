@@ -10,7 +10,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source cannot return it within ten minutes. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source does not return it promptly. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [WA55](WA55.md): If a sender is restored, one later file of over 8 MB makes its pending letter end as "may have arrived". Nothing is lost or repeated. (`TestOpenBugs/WA55`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists eight smaller holes that other fixes left. (`TestOpenBugs/KN13`)

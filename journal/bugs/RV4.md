@@ -20,6 +20,7 @@ Without headers it must, and stores from before KN4's fix have none. Nor has a m
 | A root takes back an unverified release without a header | It cannot tell those two reports apart either, so read mail would be delivered again. |
 
 What is left to try is to take such a release back only on the word of the source, that the stream has never come so far.
+Or the clients could sign no invented position: a listing for a discard would give the sender's header for each head. Neither has been built.
 
 **Test.** `TestAnInventedAckGetsNoReceipt`, in `internal/protocol/core`, is expected to fail.
 
