@@ -41,14 +41,16 @@ A line now allows one request a second for 15 s after it was busy, and a followe
 
 TypeScript counts the bytes of its whole process, but each drain has its own ration. Each of its calls has a connection, so a page does not wait behind another, and an abort ends it.
 
-| Real processes, one run each | The line needs | Before | Now |
-|---|---|---|---|
-| A gateway with 20 identities, 1 Mbit/s | 24 s | 12 of 80 letters in 305 s | 31 s |
-| 200 identities, 10 Mbit/s | 16 s | 456 of 600 in 309 s | 23 s |
-| 4 identities, 256 kbit/s | 44 s | None in 303 s | 63 s |
-| Leases beside a wait for a reply, 256 kbit/s | 94 s for both | Neither in 420 s | 131 s |
-| 3 MB at 256 kbit/s, with a cut of 10 s or 25 s at 64 kbit/s | 104 or 113 s | 5 of 16 readers in 330 s | 116 to 168 s |
-| A TypeScript drain of 1.5 MB, 25 members, 256 kbit/s | 47 s | Not in 240 s | 67 to 69 s |
+| Real processes, one run each | The line needs | Before | First version | Now |
+|---|---|---|---|---|
+| A gateway with 20 identities, 1 Mbit/s | 24 s | 12 of 80 letters in 305 s | 31 s | 33 s |
+| 200 identities, 10 Mbit/s | 16 s | 456 of 600 in 309 s | 23 s | 22 s |
+| 4 identities, 256 kbit/s | 44 s | None in 303 s | 63 s | 75 s |
+| Leases beside a wait for a reply, 256 kbit/s | 94 s for both | Neither in 420 s | 131 s | 78 s for the lease |
+| 3 MB at 256 kbit/s, with a cut of 10 s or 25 s at 64 kbit/s | 104 or 113 s | 5 of 16 readers in 330 s | 116 to 168 s | 120 to 159 s |
+| A TypeScript drain of 1.5 MB, 25 members, 256 kbit/s | 47 s | Not in 240 s | 67 to 69 s | 59 to 67 s |
+
+With 25 members the first version took 175 s for the lease, and `/readyz` gave 503 once in three calls. That was not traced.
 
 ## Sending
 
