@@ -11,8 +11,8 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// forgeries checks each host's share, passes it through a written summary, and counts what the merged report calls forged.
-func forgeries(t *testing.T, hosts ...*check.Record) int {
+// verdict checks each host's share, passes it through a written summary, and counts the merged report's violations.
+func verdict(t *testing.T, hosts ...*check.Record) map[check.Kind]int {
 	t.Helper()
 	var summaries []*report.Summary
 	for i, record := range hosts {
@@ -24,7 +24,7 @@ func forgeries(t *testing.T, hosts ...*check.Record) int {
 		}
 		summaries = append(summaries, read)
 	}
-	return report.Merge(summaries).ViolationCounts[check.Forged]
+	return report.Merge(summaries).ViolationCounts
 }
 
 // The sender's host has three receipts and no links. The other host has only the links, the newest first.
@@ -62,7 +62,7 @@ func TestSomeHostMustTraceTheKeyOfEveryReceipt(t *testing.T) {
 			other.Steps = slices.Clone(sender.Steps)
 			sender.Steps, sender.Heads, sender.ClientKeys = nil, nil, []chain.Key{*sender.key.Key}
 			c.plant(sender, other)
-			if got := forgeries(t, &sender.Record, other); got != c.want {
+			if got := verdict(t, &sender.Record, other)[check.Forged]; got != c.want {
 				t.Errorf("%d forgeries, want %d", got, c.want)
 			}
 		})
@@ -74,5 +74,31 @@ func TestAClientsKeyProvesNothingOnALoneHost(t *testing.T) {
 	r.Steps, r.Heads, r.ClientKeys = nil, nil, []chain.Key{*r.key.Key}
 	if got := r.Check().Counts[check.Forged]; got != len(r.Sent) {
 		t.Errorf("%d forgeries, want %d", got, len(r.Sent))
+	}
+}
+
+// An old key's quorum has signed a rival branch, and the sender has taken a receipt under it. Every signature is good.
+func TestAReceiptFromARivalBranchFailsTheRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		accepted bool
+		want     check.Kind
+	}{
+		"no node has the branch":          {false, check.Forged},
+		"another host's node accepted it": {true, check.Rivals},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender := cleanRun()
+			other := &check.Record{Network: sender.Network, Params: sender.Params, Roots: sender.Roots, Steps: sender.Steps}
+			branch := sender.b.Branch()
+			rival := branch.Renew(sender.old)
+			sender.Steps, sender.Heads, sender.ClientKeys = nil, nil, []chain.Key{*sender.key.Key, *rival.Key}
+			if c.accepted {
+				other.Steps = append(other.Steps, chain.Step{Parent: *sender.old.Key, Link: branch.Last()})
+			}
+			sender.Sent[0].Receipt = sender.receipt(0, mail.Inbox, rival, rival.Roster.Quorum())
+			if got := verdict(t, &sender.Record, other); got[c.want] != 1 || got[check.Forged]+got[check.Rivals] != 1 {
+				t.Errorf("the violations are %v, want one of kind %s", got, c.want)
+			}
+		})
 	}
 }
