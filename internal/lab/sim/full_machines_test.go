@@ -1,29 +1,58 @@
 package sim_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/lab/workload/workloadtest"
 )
 
+// mostDraws is how many seeds in a row must be free of a bug before it counts as gone.
+const mostDraws = 6
+
 // brokenByFaults names the kinds of violation that a workload has, on cores that carry it without its faults.
+//
+// Any change to the protocol redraws the victims. So the next seed is tried after a draw that breaks nothing, and after
+// one that ends with over a third of a section faulty. Any other violation is the result.
 func brokenByFaults(t *testing.T, w *workload.Workload, cores float64) error {
 	t.Helper()
 	rig := sim.Rig{Options: trial.Options{Patience: 4 * time.Minute}, Cores: cores, CoresFrom: time.Second}
-	calm := *w
-	calm.Faults = nil
-	if !runWorkload(t, &calm, rig).Pass {
-		t.Fatal("the machine is too small even without the faults")
+	passed := 0
+	for draw := range mostDraws {
+		drawn := *w
+		drawn.Seed += int64(draw)
+		switch r := runWorkload(t, &drawn, rig); {
+		case r.Pass:
+			passed++
+		case outranAssumptions(r):
+		default:
+			drawn.Faults = nil
+			if !runWorkload(t, &drawn, rig).Pass {
+				t.Fatal("the machine is too small even without the faults")
+			}
+			return fmt.Errorf("%v", slices.Sorted(maps.Keys(r.ViolationCounts)))
+		}
 	}
-	r := runWorkload(t, w, rig)
-	return knownbug.If(!r.Pass, "%v", slices.Sorted(maps.Keys(r.ViolationCounts)))
+	if passed < mostDraws/2 {
+		t.Fatalf("only %d of %d draws stayed within the assumptions", passed, mostDraws)
+	}
+	return nil
+}
+
+// outranAssumptions reports whether the simulator ended a run because no promise covers its faults.
+func outranAssumptions(r *report.Report) bool {
+	return slices.ContainsFunc(r.Violations, func(violation string) bool {
+		return strings.Contains(violation, "the simulator's own check: "+string(sim.Assumptions))
+	})
 }
 
 func TestFullMachines(t *testing.T) {
@@ -40,6 +69,20 @@ func TestFullMachines(t *testing.T) {
 	t.Run("LiarsOldDisksAndAPartition", func(t *testing.T) {
 		t.Parallel()
 		knownbug.Expect(t, "AU1", `^\[late\]$`, brokenByFaults(t, workloadtest.Shipped(t, "audit"), 1.2))
+	})
+	// The walks alone take these cores well over 30 s, so no draw passes.
+	t.Run("StaleSections", func(t *testing.T) {
+		t.Parallel()
+		w := workloadtest.Shipped(t, "stale-sections")
+		w.Nodes, w.Rate, w.Duration, w.Senders.Count, w.Recipients.Count = 240, 3, 20, 60, 60
+		rig := sim.Rig{Options: trial.Options{Patience: 10 * time.Minute}, Cores: 0.4, CoresFrom: time.Millisecond}
+		current := *w
+		current.History.Stale, current.History.StaleSections = 0, 0
+		if !runWorkload(t, &current, rig).Pass {
+			t.Fatal("the machine is too small even with nobody stale")
+		}
+		r := runWorkload(t, w, rig)
+		knownbug.Expect(t, "CO4", `^\[late\]$`, knownbug.If(!r.Pass, "%v", slices.Sorted(maps.Keys(r.ViolationCounts))))
 	})
 	t.Run("OneOffSenders", func(t *testing.T) {
 		t.Parallel()
