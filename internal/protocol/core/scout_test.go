@@ -127,6 +127,33 @@ func TestAMemberWaitsForNoScoutOnceThereIsTimeToSpare(t *testing.T) {
 	}
 }
 
+// Members that only wait for their scout are run promptly, though the machine is full. No routed answer comes in time.
+func TestIdleMembersOnAFullMachineDoNotAllAskInPlaceOfASlowScout(t *testing.T) {
+	t.Parallel()
+	w, stale, far := strainedAndStale(t)
+	w.busy = load.Full
+	slow := true
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !slow || !is[*peer.Answer](m) }
+	askers, pass := map[*node]bool{}, w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if packet, ok := m.(*peer.Packet); ok && packet.Hops == 1 && slices.Contains(stale, from) {
+			askers[from] = true
+		}
+		return pass(from, to, m)
+	}
+	w.askTable(stale)
+	w.runRelieved(15*time.Second, stale...)
+	if len(askers) != 1 {
+		t.Errorf("%d members have asked the far section for its chain", len(askers))
+	}
+	slow = false
+	w.askTable(stale)
+	w.runRelieved(30*time.Second, stale...)
+	if !w.reopen(stale[0]).Counts(far.Ref) {
+		t.Error("the section still lacks the key")
+	}
+}
+
 // No parcel arrives, so each member comes to offer its client's message itself. An anchor takes no member's word, so
 // the section that has one asks only once if that is its delegate, as in the first draw.
 func TestASectionOnFullMachinesAsksOnceForADestinationsMembers(t *testing.T) {

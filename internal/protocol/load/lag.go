@@ -206,6 +206,12 @@ func (g *Gauge) Lagging(now time.Time) bool {
 	return g.waits(now) || g.machine.Utilization >= crowded && g.holdsWord(now)
 }
 
+// Crowded reports whether the node is Lagging, and its machine still has no CPU to spare. A node that only waits for
+// others is run promptly there, so its own lag says nothing of how long their work takes.
+func (g *Gauge) Crowded(now time.Time) bool {
+	return g.machine.Utilization >= crowded && g.Lagging(now)
+}
+
 func (g *Gauge) waits(now time.Time) bool { return g.Peak(now) > loaded }
 
 func (g *Gauge) holdsWord(now time.Time) bool { return now.Sub(g.attested) < attestedFor }

@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// A relay remembers the way back for so long, and for so many packets.
-	flightTime = 20 * time.Second
-	maxFlights = 1 << 15
+	// A relay remembers the way back for so long, or for so many timeouts if that is longer, and for so many packets.
+	// An answer that comes later is dropped after all its work has been done, and is asked for again.
+	flightTime     = 20 * time.Second
+	flightTimeouts = 10
+	maxFlights     = 1 << 15
 	// After freshFor a packet's sender has tried again, and what the packet says of its keys may be out of date.
 	freshFor = 3 * time.Second
 	// maxKept bounds the bytes of the answers that are kept for latecomers.
@@ -224,7 +226,8 @@ func (r *Relay) Packet(from quorum.PublicKey, packet *peer.Packet) {
 }
 
 func (r *Relay) open(id quorum.Hash, packet *peer.Packet) *flight {
-	for len(r.order) > 0 && (len(r.order) >= maxFlights || r.env.Now.Sub(r.order[0].since) > flightTime) {
+	lifetime := max(flightTime, flightTimeouts*r.env.Timeout())
+	for len(r.order) > 0 && (len(r.order) >= maxFlights || r.env.Now.Sub(r.order[0].since) > lifetime) {
 		r.close(r.order[0])
 		r.order[0], r.order = nil, r.order[1:]
 	}

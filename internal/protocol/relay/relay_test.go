@@ -103,6 +103,24 @@ func TestAnAnswerRetracesThePathOnceAndOnlyFromTheNextHop(t *testing.T) {
 	}
 }
 
+func TestTheWayBackLastsLongerOnlyWhileTheRelayLags(t *testing.T) {
+	t.Parallel()
+	for lag, want := range map[time.Duration]int{0: 0, time.Second: 1} {
+		b := benchAt(t, atlastest.Nodes(t, 2, seats), 0)
+		b.relay.Packet(stranger, &peer.Packet{Cargo: peer.Cargo{Body: []byte{1}}, To: far})
+		packets, to := b.packets()
+		for range 300 {
+			b.Now = b.Now.Add(100 * time.Millisecond)
+			b.Gauge.Waited(b.Now, lag)
+		}
+		b.ask(near, 0, ignore) // a new packet expires the old ones
+		b.relay.Answer(to[0], b.answerTo(packets[0], 0))
+		if sent := b.Flush(t); len(sent) != want {
+			t.Errorf("with a lag of %v, an answer after 30 s set off %v", lag, sent)
+		}
+	}
+}
+
 func TestLaterAttemptsGoToMoreNodesAndAllRelaysDrawTheSameOnes(t *testing.T) {
 	b := newBench(t)
 	other := benchAt(t, b.nodes, 1)

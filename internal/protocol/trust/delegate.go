@@ -30,7 +30,7 @@ func (v *view) delegate(key chain.Trusted, failed int) (chain.Contact, bool) {
 	if !v.env.Lagging() || !v.atlas.Settled() || !v.atlas.TrustsTable() || v.follows(key.Prefix) {
 		return chain.Contact{}, false
 	}
-	if failed > 0 && !v.env.Busy() {
+	if failed > 0 && !v.overloaded() {
 		return chain.Contact{}, false
 	}
 	lot := v.lot(key)
@@ -40,6 +40,9 @@ func (v *view) delegate(key chain.Trusted, failed int) (chain.Contact, bool) {
 	}
 	return own.Members[i].Contact, true
 }
+
+// overloaded reports whether the machine is full now. A delegate that gives no answer is then more likely slow than gone.
+func (v *view) overloaded() bool { return v.env.Busy() || v.env.Gauge.Crowded(v.env.Now) }
 
 // lot ranks the members for the section at some key. Nobody knew it when it chose its own key.
 func (v *view) lot(key chain.Trusted) quorum.PublicKey {
@@ -70,7 +73,7 @@ func (fr *fetcher) enlist(f *fetch) {
 // timedOut ends an attempt that has had no answer. But for as long as the machine is full, a member has longer for a
 // long chain.
 func (fr *fetcher) timedOut(f *fetch, times int) {
-	if f.source != nil && fr.inRoster(f.source.Key) && times < delegateTimeouts && fr.env.Busy() && fr.lapsed(fr.atlas.Head(f.asking.place)) {
+	if f.source != nil && fr.inRoster(f.source.Key) && times < delegateTimeouts && fr.overloaded() && fr.lapsed(fr.atlas.Head(f.asking.place)) {
 		place := f.asking.place
 		fr.env.Set(&f.timer, fr.answerTimeoutAt(place), func() { fr.timedOut(f, times+1) })
 	} else {
