@@ -14,6 +14,6 @@ So the failure is older than the budgets, and one pair of runs does not say whet
 
 **Fix.** None.
 
-**Test.** `TestFullMachines/LiarsOldDisksAndAPartition`, in `internal/lab/sim`, is expected to fail. Its 1.2 simulated cores carry that workload without its faults. It shows late receipts, but no missing ones. The real run is `make audit`, on six cores beside two of the runs of `make record`.
+**Test.** `TestFullMachines/LiarsOldDisksAndAPartition`, in `internal/lab/sim`, is expected to fail. Its 1.2 simulated cores carry that workload without its faults. It shows late receipts, but no missing ones: 58 to 1,898 in each of five seeds. It takes the next seed, up to six in all, only if a draw passes or makes over a third of a section faulty. The real run is `make audit`, on six cores beside two of the runs of `make record`.
 
 **Known issue.** If hostile members, old disks and a partition meet on machines with no CPU to spare, a section's receipts can take over a minute, also after there is CPU again.

@@ -1,6 +1,6 @@
-# CO4. A network in which every section is stale is slow to catch up on full machines, and used to collapse
+# CO4. A network in which every section is stale is slow to catch up on full machines
 
-State: open. The collapse is cured, but the backlog does not always go within the 270 s that its test allows. Where only nodes and clients are stale, it was fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
+State: open. Two more causes are gone, but mail can still be minutes late. Where only nodes and clients are stale, it was fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
 
 **Found by.** The review of 273faac.
 
@@ -23,7 +23,7 @@ With budgets, 270 real nodes on six cores, half of their sections 200 links behi
 
 [A walk now costs half as much](../many-sections.md#stale-sections), and three fifths of that is its signatures. A chain is still checked in one turn, which takes about 50 ms for 400 links.
 
-**Test.** `internal/protocol/core/scout_test.go`, the last two of `internal/protocol/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
+**Test.** `TestFullMachines/StaleSections`, in `internal/lab/sim`, is expected to fail. Its cores carry the same mail if nobody is stale. The fixes have `TestTheWayBackLastsLongerOnlyWhileTheRelayLags`, `internal/protocol/core/scout_test.go`, the last two of `internal/protocol/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 
 **Cost.** On full machines, each hostile or dead scout holds a long chain back for 4.5*T* and three quarters of the backoff, which is 25 to 70 s, and a silent third holds up a certificate for about as long. A hostile relay holds a question up for three attempts there, and one that a client has asked gets no wide packet in time.
 A node keeps a distant section's whole census, and not only its members. No format has changed. The TypeScript client is as it was.
@@ -33,4 +33,44 @@ Keeping mail at the entrance until its destination's chain was walked made fewer
 Giving every question that patience kept an anchor that had been paused from returning within 30 s.
 Longer waits for questions, with one scout and no other change, had delivered under a third after 260 s.
 
-**Known issue.** When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done. With 400 nodes on three cores, and half their sections 400 links behind, that took 45 s, and the slowest receipt 36 s. Nothing is lost.
+## The run of 1,150 nodes, on five cores
+
+At 626e01b6, 1,150 nodes on 27 cores had delivered a seventh of their mail after four minutes. We did not repeat that size. These are single runs on a busy host, with the nodes on four cores and the load generator on a fifth.
+
+| Workload | Nodes | Links | A second | Outcome |
+|---|---|---|---|---|
+| `stale-storm` | 215 | 500 | 54 | All 3,234 had receipts within 6.6 s, on 2.1 cores. Nodes took 527 links in all. It was stopped before the mailboxes were read. |
+| `stale-sections` | 400 | 400 | 43 | All 2,523 arrived, 89 of them late, the slowest after 39 s. |
+| That, with the fork | 400 | 1,000 | 43 | **1,551 of 6,480 after four minutes,** when it was stopped. |
+
+So stale nodes and clients cost next to nothing, at the same nodes for each core. Stale sections do, and the third run has about as many links to walk on each core as 1,150 nodes would with 640.
+
+**The lab's part.** In the second run nodes took 795,411 links, of which 1,024 came twice. That is about 19 walks for each pair of distant sections, which is the quorum and one more that the table needs.
+It is 0.2 s for each node, but the lab puts 100 nodes on a core. The third run's walks alone need a minute of all four cores. The generator had CPU to spare while it sent.
+
+**The product's part.** The third run took far longer than its walks. Routed questions and their answers used a quarter of the cores, at 12 MB a second. In one minute 689 whole chains were sent, where about 105 were needed.
+
+- A member trusted its scout to be slow only while its own lag was high. But a member that only waits is run promptly, so each gave up on the scout and asked for itself. It now also goes by its machine's utilization.
+- A relay forgot the way back after 20 s, however slow the machines were. The answer was dropped after all its work, and asked for again. The way back now lasts 10*T* if that is longer.
+
+| The third run, with 1,000 identities in place of 6,000 | Before | With both |
+|---|---|---|
+| Whole chains sent by routed answers | 689 in 60 s | 384 in 115 s |
+| Receipts after about 85 s | 366, when it was stopped | 440 |
+| After 215 s | 1,112, with 6,000 identities | 3,601, when it was stopped |
+
+Routed questions now take a fifteenth of the cores. The two changes were not measured apart. Their cost is that a hostile or dead scout holds a chain back on a crowded machine as long as it does on a lagging one.
+
+**What is left.** Walks fill half of the cores for two minutes. Overdue mail then drains at 20 to 45 a second, as in [CR1](CR1.md). Members still route their own questions for a census after one try at the scout, and a twentieth of the links came twice.
+
+**A try that failed.** Mail that needs no distant key waits too, since a chain is checked in one turn. [A patch](../walks-in-parts.patch) checks 24 links in each turn, one chain after another. In the second run:
+
+| | Late | Slowest | p50 with one section on the path |
+|---|---|---|---|
+| As it is | 89 | 39 s | 7.7 s |
+| In parts | 362 | 52 s | 13.5 s |
+| In parts, with a pause that grows with the lag | 118 | 44 s | 7.5 s |
+
+With the pause the third run had 1,436 after four minutes. We think that such mail waits for the other processes on its core, and not for its own node's walk. The patch was not tried with a core for each node.
+
+**Known issue.** When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen.

@@ -1,4 +1,4 @@
-# KN16. Four open bugs have no expected failure that CI runs
+# KN16. Three open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -8,11 +8,10 @@ State: open.
 
 **Cause.** The test of the list excused any bug whose test was a target of `make`.
 
-**Fix.** In part. That test now excuses only the bugs in the table below. AC1 has a test of a few nodes, DN1's no longer needs `-long`, and LA3, AU1 and CA2 are shown on simulated cores.
+**Fix.** In part. That test now excuses only the bugs in the table below. AC1 has a test of a few nodes, DN1's no longer needs `-long`, and LA3, AU1, CA2 and CO4 are shown on simulated cores.
 
 | Bug | Why it has none |
 |---|---|
-| [CO4](CO4.md) | `stale-sections.json` passes on three simulated cores. The real run needs five cores of its own. |
 | [CA1](CA1.md) | `busy-partition.json` passes in the simulator. The real run needs seven cores of its own. |
 | [HT1](HT1.md) | Not tried. It has 8,000 simulated nodes, and when the hostile member leads differs from build to build. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |

@@ -13,7 +13,7 @@ With the cores full, timeouts are five times as long, and one handover took four
 **Fix.** Two causes are gone: [SL1](SL1.md) and [SL2](SL2.md). With neither, but with [the backoff](../flow-control.md#backoff), 5,149 had receipts when it gave up, with the first 7,355, and with both about 8,900. It was not run on eight cores.
 What is left is that the mail and the handovers, one in each section every 20 s, take 2.5 of the four cores before most attacks begin, and all four with them. So the backlog of the partition finds no capacity to spare.
 
-**Test.** `TestFullMachines/ForgersAndJoins`, in `internal/lab/sim`, is expected to fail. It has half the size, on 1.5 simulated cores, which carry it without its faults. The whole run is `make workloads ONLY=harsh-attack`, which names this bug when mail is only late. It needs cores of its own.
+**Test.** `TestFullMachines/ForgersAndJoins`, in `internal/lab/sim`, is expected to fail. It has half the size, on 1.5 simulated cores, which carry it without its faults. It tries further seeds as that of [AU1](AU1.md) does. The whole run is `make workloads ONLY=harsh-attack`, which names this bug when mail is only late. It needs cores of its own.
 
 **Cost.** None.
 

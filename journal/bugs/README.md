@@ -55,7 +55,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Collapse under overload
 
-- [CO4](CO4.md): When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done. With 400 nodes on three cores, and half their sections 400 links behind, that took 45 s, and the slowest receipt 36 s. Nothing is lost. (`make collapse ONLY=stale-sections`)
+- [CO4](CO4.md): When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen. (`TestFullMachines/StaleSections`)
 - [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
 - [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
 - [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key. (`speed/sections/hostile.json`)
@@ -93,4 +93,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## In the tests
 
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Four open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Three open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
