@@ -165,10 +165,10 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			turn = now
 		}
 		var o offering
-		var due <-chan struct{}
-		mayGo, alarm := failed.advance()
-		if mayGo && busy < workers && retrying < max(workers/2, 1) {
-			due = now
+		var due <-chan time.Time
+		if !failed.isEmpty() && busy < workers && retrying < max(workers/2, 1) {
+			_, wait := failed.next()
+			due = time.After(wait)
 		}
 		select {
 		case <-ctx.Done():
@@ -181,8 +181,6 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 		case <-due:
 			start(failed.take())
 			retrying++
-			continue
-		case <-alarm:
 			continue
 		case o = <-ended:
 		case v := <-b.visits:

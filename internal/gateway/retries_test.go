@@ -46,3 +46,29 @@ func callsOfAFriend(ctx context.Context, workers int, arrival time.Duration) (ca
 	})
 	return calls
 }
+
+// The webhook takes 2 s to refuse each of twenty strangers, and hangs once on a friend's letter.
+func TestALetterThatHasTimedOutOnceWaitsOneRoundOfTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const strangers, refusing = 20, 2 * time.Second
+		b := &backlog{arrived: make(chan client.Letter, strangers+1), workers: 2}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		for i := range byte(strangers + 1) {
+			b.arrived <- client.Letter{From: client.Identity{i}}
+		}
+		var calls []time.Time
+		_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
+			if letter.From != (client.Identity{strangers}) {
+				time.Sleep(refusing)
+				return false, nil
+			}
+			calls = append(calls, time.Now())
+			time.Sleep(webhookTime)
+			return len(calls) > 1, nil
+		})
+		if len(calls) != 2 || calls[1].Sub(calls[0]) > webhookTime+(strangers+1)*refusing {
+			t.Errorf("the friend's calls came at %v", calls)
+		}
+	})
+}

@@ -8,9 +8,9 @@ State: fixed.
 
 **Cause.** Failed letters went in the order in which they were due. Those that hang are always overdue, so a new failure stood behind all of them.
 
-**Fix.** Of the letters that are due, the one whose failed calls have taken the least time goes first (`retries.go`). A single worker's rest after a slow failure no longer holds back a quick one.
-A retry can still wait for a call that is under way, and for letters that have yet to take as much time as its own.
+**Fix.** A letter whose failed calls have taken under a second in all goes before the others (`retries.go`). A single worker's rest after a slow failure does not hold it back.
+It can still wait for a call that is under way. Slower failures wait their turn, since a first fix that ranked all by their time [starved them](HG98.md).
 
 **Test.** `TestARetryWaitsForAtMostOneCallThatHangs`, for 1, 2 and 8 workers, with the failure at each second of the others' cycle.
 
-**Cost.** A letter on which the program has hung for long is tried after others that hang.
+**Cost.** Each letter that fails quickly can put the slow ones off by a second and one call.
