@@ -16,9 +16,11 @@ Each pair of builds ran by turns, three times each, on an idle machine of 32 cor
 | | e900ac60 | 46.6, 45.0, 46.8 | 1,456, 1,318, 1,943 |
 | Those, [kept bodies](bugs/KN7.md) and [slow lines](bugs/HG7.md) | 626e01b6 | 35.0, 29.8, 31.5 | 583, 555, 549 |
 | | cb65cb7e | 47.4, 47.8, 47.5 | 1,868, 1,886, 1,725 |
+| Acceptance under load, hurried handovers, full members and late streams | de02cb6d | 54.7, 50.8, 49.9 | 1,831, 1,531, 1,413 |
+| | 69dffdbf | 51.7, 49.9, 48.6 | 1,924, 1,625, 1,963 |
 
 Together the fixes cost half as much CPU again, and the first two explain that. The others were timed only together.
-The check of ranks takes the p50 from 450 to 640 ms. It takes the p99 to about 770 ms after the first 10 s, and to between 1.7 and 2.8 s in them. That start was not traced.
+The check of ranks takes the p50 from 450 to 640 ms. It takes the p99 to about 770 ms after the first 10 s, and to between 1.7 and 2.8 s in them. That start was not traced. It was worse at 69dffdbf in each pair of runs: 2.4, 2.2 and 2.7 s, against 2.1, 1.8 and 1.7 s.
 
 ## Through each interface
 

@@ -1,6 +1,6 @@
-# KN10. A saved message can end as "may have arrived" if it first leaves two months late, or its copy is far behind
+# KN10. A saved message can end as "may have arrived" if it first leaves days late, or its copy is far behind
 
-State: open. Most of it is fixed.
+State: open. It is fixed for the first message of a stream.
 
 **Found by.** A review of the costs that [ST1](ST1.md) and [SR1](SR1.md) admit.
 
@@ -16,6 +16,7 @@ The section may have forgotten higher ranks of that sender's, so both clients no
 
 | Case | Expected failure |
 |---|---|
+| An earlier message of the stream had its receipt, so the section has closed the stream, after 48 to 62 hours. A fingerprint holds no number. An independent test of the fix showed this on real processes, for 4 of 4 senders. | None |
 | The stream is over 62 days old, and the section has closed a younger one. | `TestTheListOfClosedStreams/Expired` |
 | The section has closed 1,024 streams of that day from the sender, or from those that share its page. In a full section of 8 GiB a page is for a thousandth of the addresses. | `TestTheListOfClosedStreams/FullPage` |
 | A restored copy's letter has been followed by over 256 messages in its stream ([SR1](SR1.md)). | `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone` |

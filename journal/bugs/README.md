@@ -23,7 +23,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [WA56](WA56.md): A gateway can still give the receipt of a key that another copy has deleted, until it next reads the key log. Nothing is sent twice. (`TestApplications/either_gateway_answers_for_a_key`)
-- [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late from a sender that opened over a thousand streams that day. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
+- [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late in a stream that has had a receipt, or from a sender that opened over a thousand streams that day. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
 ## A section stops, or refuses new mail
@@ -72,6 +72,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [SD4](SD4.md): If hostile members lead three handovers in a row, and only renew the key, a newcomer waits another ten minutes. No mail waits for that. (`TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch`)
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail`)
 - [SD2](SD2.md): Each hostile leader of a handover holds up its section's mail for 2.2 s. If over a dozen lead in a row across the two halves of a merge, or fewer just after a slow restart, mail takes over 30 s. Nothing is lost. (`TestHostileLeadersOfBothHalvesOfAMergeMakeNoMailLate`)
+- [HG99](HG99.md): At 512 kbit/s or less, a gateway with many identities or in a full-sized section can read two or three times more slowly than its line allows. Nothing is lost. No fix has been tried. (no test)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
 - [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
 - [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
@@ -93,4 +94,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## In the tests
 
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Three open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Four open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
