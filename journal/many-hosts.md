@@ -133,3 +133,24 @@ A host now checks such a receipt in full against the key that its client held, a
 Hosts name traced keys by 64 bits, which adds about 8 bytes a link to a summary.
 
 **That does not clear the 62.** Their messages were read once and in order, and no key had rival successors. But the summaries do not name their keys, and their signatures were checked only by the clients.
+
+### A review of that change
+
+We found no forged receipt that now passes.
+
+| Planted | Verdict |
+|---|---|
+| A wrong signature, too few signers, a made-up key, a missing or forged link (`TestSomeHostMustTraceTheKeyOfEveryReceipt`) | `forged` |
+| A receipt under a rival branch that an old key's quorum signed, and no node has (`TestAReceiptFromARivalBranchFailsTheRun`) | `forged` |
+| The same, if a node of another host has accepted the branch | `rivals` |
+
+The last would have been `forged` too before the change. The run still fails, but `receipts_safe` does not count rivals. If no one host holds both successors, hosts compare them by 16 bits, and miss one such fork in 65,536.
+
+Both workloads were then run on one machine, with [the fix of the scouts' wait](bugs/CO4.md).
+
+| Workload | Hosts | Nodes | Outcome |
+|---|---|---|---|
+| `lost-hosts.json` | 10 | 150 | Passed. Of 147 receipts, 25 were traced on other hosts. |
+| `stand-in.json`, scaled to six machines, with `machines` then set to 25 | 25 | 300 | Passed on five cores. All 23,430 had receipts, the slowest after 27 s, and were read once and in order. |
+
+That is a quarter of 25 machines' worth. Neither a forgery nor [the receipt that never came](stand-in-25.md) showed, and neither old run can be judged again.
