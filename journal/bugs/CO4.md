@@ -61,7 +61,9 @@ It is 0.2 s for each node, but the lab puts 100 nodes on a core. The third run's
 
 Routed questions now take a fifteenth of the cores. The two changes were not measured apart. Their cost is that a hostile or dead scout holds a chain back on a crowded machine as long as it does on a lagging one.
 
-**What is left.** Walks fill half of the cores for two minutes. Overdue mail then drains at 20 to 45 a second, as in [CR1](CR1.md). Members still route their own questions for a census after one try at the scout, and a twentieth of the links came twice.
+The third run was then repeated unchanged, with both changes, and had caught up after about 60 s. That is no clean comparison: other fixes had been merged, and the host was quieter, so that a message took 30 ms of CPU where it had taken 43.
+
+**What is left.** On the busy host, walks fill half of the cores for two minutes. Overdue mail then drains at 20 to 45 a second, as in [CR1](CR1.md). Members still route their own questions for a census after one try at the scout, and a twentieth of the links came twice.
 
 **A try that failed.** Mail that needs no distant key waits too, since a chain is checked in one turn. [A patch](../walks-in-parts.patch) checks 24 links in each turn, one chain after another. In the second run:
 
