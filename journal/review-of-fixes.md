@@ -1,6 +1,6 @@
 # What the reviews of the fixes since 626e01b6 left over
 
-Nine independent tests tried to break the fixes on real processes, and read each test that had changed. The bugs that they found have [files](bugs/README.md). This is the rest.
+Twelve independent tests tried to break the fixes on real processes, and read each test that had changed. The bugs that they found have [files](bugs/README.md). This is the rest.
 
 ## Tests that became weaker, and are yet to be restored
 
@@ -9,14 +9,22 @@ Nine independent tests tried to break the fixes on real processes, and read each
 | e3f99774 | The stored receipt of aae01a19 | It is unstamped, and now verifies only after `stamp`: see [HO1](bugs/HO1.md). |
 | 0dd6a863 | `TestOperatorsFollowTheManual` | A waiting section may take five runs of `rescue`, and not four. |
 | 2d059a66 | `hg5.py` | It may stop filling once one disk is full, and not two. |
+| cc4f5966 | `TestSeeds` | Plain seed 211 still failed by [HG74](bugs/HG74.md), and left the list. A script shows that bug. |
+| 9da49b74 | The turmoil fuzzer and the tests of hearsay | They now get rescue orders, which could hide a hang. |
+| d7f8da08 | Both tests of fresh snapshots | A restore that the neighbours show in part. |
+| 1f5ecfe3 | `TestMailMovesSoonAfterAQuorumHasRoomAgain` | A full member that still signs. |
+| 0b9b4c1f | `hg57.py` | It was deleted, though it still failed in one run of two. A simulated test shows [HG57](bugs/HG57.md). |
+| 0b9b4c1f | `TestAStrangerHandsInManyMegabytes` | A newcomer now counts towards its quorum. |
 
 ## Failures without a known cause
 
 - A draft of [the mirrors](stamp-mirrors.md) only added idle frames to the simulator. `TestSeeds/6859` (an anchor stayed at an old key), `TestSeeds/306` (a section never split) and `TestLinksRideAlongOnceAfterAStrangersFirstMessage` then failed.
-- The expected failures of `TestFullMachines` depend on the draw. LA3's did not show under one draft. At b3e298e9, AU1's made 9 of 24 members hostile, which the simulator refuses.
+- With keys of 12 s and too few cores, one of 171 runs of `send --lines` with 6 MB got no acceptance for 60 s. Its key may have expired, but no log was kept.
+- `TestABurstOnSlowerLines…` takes 29.3 s of its 30, so a change of the draw can fail it.
 
 ## Not tried by anyone but their author
 
+The fixes of LO71, HG75, HG76, HG79, HG82, HG84, HG87, HG90 to HG98, HG101, WA61, WA62, AC1, OC1, DN1, RB9, CO4 and K45 had no targeted test by another.
 The fixes of HO3 to HO6, LO3, LO4, LO12, LO18, LO26, LO30 to LO32, LO41, RV3, KN4, WA7, WA8, WA14, HO11, ST10, HG42 and HG43, and those of 5e60a440 in `recv` and in the node.
 So were KN8, HG6, HG18, HG50, HG61, LO61 to LO65, and the fixes of what the last four reviews found. The fixes in readers met only a general load.
 `tools/audit`, `tools/outsider`, the lab's checker and the vectors do not know the forms that streams and receipts take [after a gap](gaps.md).

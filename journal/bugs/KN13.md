@@ -22,6 +22,7 @@ These others are known from the files that are named. They were weighed on paper
 | [TR11](TR11.md) | Most anchors together can forge a receipt file. | That is outside the assumptions. A whole chain would not help, since expired keys can sign one. |
 | [K18](K18.md) | A crash within a sync forgets a used pass, which then works once more. | Only a call's sole reply can wait for a sync. Left to try: hold all of a reading's replies behind it. |
 | [K13](K13.md), [BJ4](BJ4.md) | Copies of a node's memory can sign against each other. | No process can tell that it is a copy. It counts as one hostile member. |
+| [HG64](HG64.md) | First readers that a full section has refused are listed once it has room, so mail is kept for them until they are removed. An independent test saw that for 6 of 6. | A rule that has left cannot be taken back. |
 | [SY4](SY4.md) | A salvage may serve mail twice. | Only to a client of your own: both of ours drop the repeat. Left to try: remember what each call has had. |
 
 **Test.** `TestOpenBugs/KN13` is expected to fail. `make open-bugs ONLY=KN13` runs [its script](../../internal/livetest/openbugs/scripts/kn13.py).

@@ -20,6 +20,7 @@ State: open.
 | d52a9dd9, 53a206fe, 3be1acaa, f3742a13 | Six bounds on cost followed the product, and four tests of the backoff went. | They stay, with the costs below. The backoff itself went. [K45](K45.md) has like ones. |
 | f394e996, 25bb5dfd, 426936eb, 09533c09 | Four small bounds on cost were raised. | They stay, with the costs below. |
 | 2b6ce8d7, d3d01d5d, e37dad4e | The gates of load control exit with 0 when they fail as [CR1](CR1.md). | So while CR1 is open. |
+| a6956316 | `TestFlat/loopback` fails outright under 164 receipts a second, and not under 219. It gave 114 before that commit, 182 after it, and 258 at 626e01b6. | The 219 are an expected failure of [CR1](CR1.md). |
 | 36f07bb2 | The networks' identity was pinned, after another draw had failed a test for no known reason. | Traced. The test's section has an anchor, which by design asks for itself, so 47 of 60 draws routed two or three questions. With the anchor elsewhere, all 60 route one. `TestASectionWithoutAnAnchorAsksOnceWhoeverIsItsDelegate` has four of those. |
 | e8106869 | CI gives each stage with a real clock the machine to itself. | Kept. No assertion changed. |
 

@@ -173,8 +173,9 @@ func (l *Leaders) demoted(node chain.Node) bool { return l.env.Now.Before(l.reco
 
 // better orders members for the lead.
 func (l *Leaders) better(a, b chain.Node) int {
-	if order := cmp.Compare(l.record(a.Key).fullness, l.record(b.Key).fullness); order != 0 {
-		return order
+	byRoom := cmp.Compare(l.record(a.Key).fullness, l.record(b.Key).fullness)
+	if byRoom != 0 && l.QuorumHasRoom() { // otherwise every leader turns parcels away
+		return byRoom
 	}
 	if l.byLot && l.env.Now.Before(l.demotionsEnd) {
 		return l.drawn(a, b)
