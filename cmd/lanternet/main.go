@@ -59,9 +59,9 @@ Exit codes:
   1  failure
   2  bad usage
   3  accepted, but its receipt or answer is yet to come or be written: do not send it again
-  4  refused before acceptance
-  5  a receipt, proof or piece of evidence is invalid
-  6  no node could be reached
+  4  refused: this message will never arrive, and may be sent again
+  5  a receipt, proof or piece of evidence is invalid, or a node's store is corrupt
+  6  too few nodes answered, or a drain is incomplete
   7  the node is not ready, or a check failed
   8  signed and saved, but not yet accepted: do not send it again
   9  a receipt lacks its stamp or its seal, and may have been forged`

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -24,6 +26,23 @@ func TestALeaveEndsThoughAnotherSectionIsOutOfReach(t *testing.T) {
 	w.turn(n, core.Leave{})
 	w.run(10 * time.Minute)
 	knownbug.Expect(t, "KN14", "waits for section", knownbug.If(w.status(n).Stage != call.Left, "%s", w.turn(n).Obstacle))
+}
+
+// A directory that was saved before its node first joined still has the mark of a key that was never seated.
+func TestADirectoryFromBeforeJoiningLeavesNoSeatBehind(t *testing.T) {
+	t.Parallel()
+	leavesItsSeatBehind := func(marked bool) bool {
+		w := newAlteredNetwork(t, 1, func(config *genesis.Config) { config.Links = 20 })
+		joined := slices.IndexFunc(w.nodes[:seats], func(n *node) bool { return !w.Genesis().Roster.Has(n.Key) })
+		leaver, fellow := w.nodes[joined], w.nodes[(joined+1)%seats]
+		leaver.store = kv.NewMemory()
+		w.startWith(leaver, core.Config{NeverSeated: marked})
+		return w.turn(leaver, core.Leave{}).Left && w.status(fellow).Key.Roster.Has(leaver.Key)
+	}
+	if leavesItsSeatBehind(false) {
+		t.Fatal("without the mark too, it has left and has its seat")
+	}
+	knownbug.Expect(t, "WA63", "has its seat", knownbug.If(leavesItsSeatBehind(true), "it has left, and has its seat"))
 }
 
 func TestARestartCancelsALeaveThatWaitsForANewcomer(t *testing.T) {
