@@ -13,6 +13,8 @@ State: open.
 - It makes the count true by throwing away two letters that the reader has, and that nobody can serve again.
 - By reading, a letter that is yielded while members are being asked, or to a reader that is already waiting, is still counted.
 
-Counting what is parked or queued would leave out the pages that are still on the line. What is left to try is a total that may fall again, which `recv`'s saved totals and the gateway's key log would have to allow for.
+A second try took what is parked or queued off the count, and let a total that was counted during a reading fall again. In Go the final totals were then right wherever the reader stopped, and no later loss was hidden. But one count during a reading was still 1 in place of 0, probably for a letter on the line. It also gives up the promise that the total only grows. The simulator was not run on it, and it is not kept.
+
+What is left to try is to add to that: once the count has grown, ask a quorum again about the pages that arrive later, and drop their discarded letters.
 
 **Test.** `TestMailThatIsStillYieldedIsNotMissed`, in `client`, is expected to fail.

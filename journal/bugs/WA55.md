@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** Members keep a stream's last 256 hashes. Each part of a file takes one, so 8.2 MB use them all. It is [SR1](SR1.md)'s bound, which the limits had stated in messages.
 
-**Fix.** None has been built. To keep the hashes of 256 files would take 17 MB for each stream. What is left to try is a stream of its own for each file, at the cost of a stream and a wait for the earlier receipts.
+**Fix.** None is kept. To keep the hashes of 256 files would take 17 MB for each stream.
+One was built in both clients: a file that follows other letters begins a new stream, unless it ends by number 32. Parts then take at most 31 of a letter's 256 hashes. It costs a stream for each large file, and a wait for the earlier receipts.
+Against simulated members, which keep 1,024 hashes, a restored Go client got its receipt after over 1,024 parts, in files of 20, 512 or 1,025, with and without restarts. The script below and the simulator were not run on it. That is what is left to do.
 
 **Test.** `TestOpenBugs/WA55` is expected to fail. `make open-bugs ONLY=WA55` runs [its script](../../internal/livetest/openbugs/scripts/wa55.py).
