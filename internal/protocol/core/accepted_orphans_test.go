@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -69,6 +70,47 @@ func handInAccepted(t *testing.T, holderThen string, count int) {
 		return true
 	}
 	w.run(5 * time.Minute)
+}
+
+// The only holder returns with more than it can hand back at once, and gets no seat.
+func TestAHolderWithoutASeatHandsAllBack(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ streams, count, size int }{"streams": {100, 1, 1}, "pieces": {1, 10, 50_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 1)
+			all, far, holder := w.nodes, w.nodes[seats:], w.nodes[seats-1]
+			w.run(10 * time.Second)
+			stop(all)
+			var writers []writer
+			for i := range c.streams {
+				s := w.writer(byte(i))
+				messages := s.write(1, 1)
+				w.record(far, &s, messages)
+				messages = append(messages, s.write(c.count, c.size)...)
+				later := s
+				w.keep(holder, s, append(messages, later.write(1, 1)...), 1, 1+c.count, 1+c.count)
+				writers = append(writers, s)
+			}
+			w.nodes = slices.Concat(all[:seats-1], far)
+			w.reviveWithout(holder, true)
+			w.run(5 * time.Minute)
+
+			w.nodes, w.pass = all, losing[*peer.Join]
+			w.start(holder)
+			w.run(30 * time.Second)
+			late := func() bool {
+				return slices.ContainsFunc(writers, func(s writer) bool { return w.recordedAt(far, &s) < seats })
+			}
+			if c.streams > 1 {
+				knownbug.Expect(t, "HG100", "is late", knownbug.If(late(), "some accepted mail is late"))
+				w.run(3 * time.Minute)
+			}
+			if late() {
+				t.Error("some accepted mail has not arrived")
+			}
+		})
+	}
 }
 
 // Both ends have lost some letters that had receipts. Their holder goes for good at the moment that it may.

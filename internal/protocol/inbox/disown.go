@@ -173,4 +173,5 @@ func (in *Inbox) handBack(m *peer.Disowned, run []mail.Message) {
 		in.Env.Send(member, &peer.Resend{Messages: run})
 	}
 	delete(in.reclaims, reclaim{m.Stream, m.Position})
+	in.Repair.Orphans.Returned(m.Stream, run[0].After.Number)
 }

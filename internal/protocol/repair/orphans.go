@@ -35,6 +35,9 @@ const (
 	// offerQuestions is how many of the inboxes in one offer all their sources' members are asked about, since anyone
 	// who has sat here can invent them.
 	offerQuestions = 8
+	// A node takes a turn every hurryEvery, until its sources have taken nothing back for hurryFor.
+	hurryEvery = 2 * time.Second
+	hurryFor   = 30 * time.Second
 )
 
 // Orphans keeps such mail, and asks its sources to certify it again.
@@ -45,6 +48,9 @@ type Orphans struct {
 
 	next       merkle.Key // the orphan at which Reclaim goes on
 	reclaiming env.Timer
+	hurried    time.Time // when the handing back last got further
+	// returned has, for some streams, the highest number at which a piece that was handed back has begun.
+	returned map[mail.Stream]uint64
 	// recertified is how far the sources of some inboxes have lately certified them again.
 	recertified map[stream.Slot]mail.Position
 	// settled has the heads of the orphans that need not be handed back.
@@ -91,7 +97,7 @@ func (o *Orphans) root() (root quorum.Hash) {
 func (o *Orphans) setRoot(root quorum.Hash, err error) {
 	if err == nil && root == (quorum.Hash{}) {
 		o.env.Store.Delete(orphansKey)
-		o.settled = nil
+		o.settled, o.returned = nil, nil
 	} else if err == nil {
 		o.env.Store.Put(orphansKey, wire.Encode(&root))
 	}
@@ -163,7 +169,31 @@ func (o *Orphans) HandedOff(scope address.Prefix, left []stream.Slot) {
 	}
 	if len(kept) > 0 {
 		o.Reclaim() // which hands that mail back, though the node may be long without a seat
+		o.hurry()
 	}
+}
+
+// Returned notes that a stream's messages beyond a number have been handed back. A repeat is no reason to hurry.
+func (o *Orphans) Returned(name mail.Stream, beyond uint64) {
+	if beyond < o.returned[name] {
+		return
+	}
+	if o.returned == nil {
+		o.returned = map[mail.Stream]uint64{}
+	}
+	o.returned[name] = beyond + 1
+	o.hurry()
+}
+
+func (o *Orphans) hurrying() bool { return o.env.Now.Sub(o.hurried) < hurryFor }
+
+// hurry has the next turns come soon.
+func (o *Orphans) hurry() {
+	if !o.hurrying() {
+		o.env.Stop(&o.reclaiming)
+	}
+	o.hurried = o.env.Now
+	o.reclaimLater()
 }
 
 // OfStream returns the orphan of one box of a stream, which may be empty.
@@ -204,8 +234,13 @@ func (o *Orphans) reclaimLater() {
 	if o.reclaiming.Running() || o.root() == (quorum.Hash{}) {
 		return
 	}
-	o.env.Set(&o.reclaiming, o.env.Jitter(backgroundEvery), func() {
-		if o.based() && o.atlas.Settled() {
+	every := backgroundEvery
+	if o.hurrying() {
+		every = hurryEvery
+	}
+	o.env.Set(&o.reclaiming, o.env.Jitter(every), func() {
+		member := o.atlas.Own().Roster.Has(o.env.Self.Key)
+		if o.based() && o.atlas.Settled() || !member && o.Returnable() {
 			o.Reclaim()
 		}
 		o.reclaimLater()
@@ -216,13 +251,7 @@ func (o *Orphans) reclaimLater() {
 // stopped.
 func (o *Orphans) Reclaim() {
 	var back []merkle.Record
-	count, within := 0, merkle.Everything
-	within.First, o.next = o.next, merkle.Key{}
-	o.trees.Compare(quorum.Hash{}, o.root(), within, func(d merkle.Difference) bool {
-		if count++; count > orphanBatch {
-			o.next = d.Key
-			return false
-		}
+	for _, d := range o.nextBatch() {
 		record, _ := stream.ParseRecord(d.Key, d.To)
 		home := o.atlas.Seated() && o.atlas.Own().Prefix.Contains(record.Slot()) // so that others copy the box from this node
 		live := o.ledger.Get(record.Box, record.Stream)
@@ -231,12 +260,27 @@ func (o *Orphans) Reclaim() {
 		} else {
 			o.hooks.Question(record.Stream, record.Head)
 		}
-		return true
-	})
+	}
 	if len(back) > 0 {
 		slices.SortFunc(back, func(a, b merkle.Record) int { return a.Key.Compare(b.Key) })
 		o.setRoot(o.trees.Update(o.root(), back))
 	}
+}
+
+// nextBatch returns the orphans whose turn it is. It sorts them, since a comparison does not go in the order of keys.
+func (o *Orphans) nextBatch() (rest []merkle.Difference) {
+	within := merkle.Everything
+	within.First, o.next = o.next, merkle.Key{}
+	o.trees.Compare(quorum.Hash{}, o.root(), within, func(d merkle.Difference) bool {
+		rest = append(rest, d)
+		return true
+	})
+	if len(rest) <= orphanBatch {
+		return rest
+	}
+	slices.SortFunc(rest, func(a, b merkle.Difference) int { return a.Key.Compare(b.Key) })
+	o.next = rest[orphanBatch].Key
+	return rest[:orphanBatch]
 }
 
 // awaitingReceipt returns the orphans of a stream that a receipt would make needless: its outbox, and an inbox in
