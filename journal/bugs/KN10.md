@@ -16,8 +16,8 @@ The section may have forgotten higher ranks of that sender's, so both clients no
 
 | Case | Expected failure |
 |---|---|
-| An earlier message of the stream had its receipt, so the section has closed the stream, after 48 to 62 hours. A fingerprint holds no number. An independent test of the fix showed this on real processes, for 8 of 8 senders. | None |
-| A late stream is taken, and its sender is then away for some hours. Closing goes by the date in a stream's name, so the stream is closed at once. Its receipts cannot be fetched (8 of 8 senders), and its unsent rest never leaves (44 of 300 messages, in one of two runs). The fix brought this case: before it, the whole stream was refused. By reading, the section then also forgets a rank sooner than `RankLeeway` assumes. No disorder was seen. Closing by the last write is left to try. | None |
+| An earlier message of the stream had its receipt, so the section has closed the stream, after 48 to 62 hours. A fingerprint holds no number. An independent test of the fix showed this on real processes, for 8 of 8 senders. | `TestTheRestOfAStreamIsTakenDaysLater/BegunInTime` |
+| A late stream is taken, and its sender is then away for some hours. Closing goes by the date in a stream's name, so the stream is closed at once. Its receipts cannot be fetched (8 of 8 senders), and its unsent rest never leaves (44 of 300 messages, in one of two runs). The fix brought this case: before it, the whole stream was refused. By reading, the section then also forgets a rank sooner than `RankLeeway` assumes. No disorder was seen. Closing by the last write is left to try. | `TestTheRestOfAStreamIsTakenDaysLater/BegunLate` |
 | The stream is over 62 days old, and the section has closed a younger one. | `TestTheListOfClosedStreams/Expired` |
 | The section has closed 1,024 streams of that day from the sender, or from those that share its page. In a full section of 8 GiB a page is for a thousandth of the addresses. | `TestTheListOfClosedStreams/FullPage` |
 | A restored copy's letter has been followed by over 256 messages in its stream ([SR1](SR1.md)). | `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone` |

@@ -6,50 +6,83 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// A section that is short of room forgets one stream. Others of the same hour have been saved, and have never left.
-func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
-	t.Parallel()
-	const hour = 20 * time.Second
-	w := newAlteredNetwork(t, 0, func(config *genesis.Config) {
+// lateHour is the length of an epoch in a lateSection.
+const lateHour = 20 * time.Second
+
+// lateSection has delivered the first message of the first of three streams, and is 62 hours older.
+type lateSection struct {
+	*network
+	saved [3][]mail.Message // two in each stream
+}
+
+func newLateSection(t *testing.T) *lateSection {
+	w := &lateSection{network: newAlteredNetwork(t, 0, func(config *genesis.Config) {
 		p := &config.Params
-		p.Renewal, p.Lifetime, p.Grace, p.Skew = hour, 6*hour, hour/2, hour/10
-	})
-	var saved [3][]mail.Message
-	for i := range saved {
+		p.Renewal, p.Lifetime, p.Grace, p.Skew = lateHour, 6*lateHour, lateHour/2, lateHour/10
+	})}
+	for i := range w.saved {
 		s := w.writer(0)
 		s.stream.Nonce = mail.Dated([8]byte{7: byte(i)}, mail.EpochAt(w.Network, w.now))
-		saved[i] = s.write(1, 1)
+		w.saved[i] = append(s.write(1, 1), s.write(1, 1)...)
 	}
-	send := func(messages []mail.Message) error {
-		id := w.call(w.nodes[0], call.Send{Messages: messages})
-		w.run(hour / 2)
-		return w.outcome(id)
-	}
-	if err := send(saved[0]); err != nil {
-		t.Fatal(err)
-	}
-	w.run(62 * hour)
+	w.must("the timely message", w.sendSaved(0, 0))
+	w.run(62 * lateHour)
+	return w
+}
+
+func (w *lateSection) sendSaved(stream, message int) error {
+	id := w.call(w.nodes[0], call.Send{Messages: w.saved[stream][message : message+1]})
+	w.run(lateHour / 2)
+	return w.outcome(id)
+}
+
+// runShort has every member be short of room for four hours.
+func (w *lateSection) runShort() {
 	for range 16 {
 		for _, n := range w.nodes {
 			for _, from := range w.nodes {
 				w.tell(n, from.Key, &peer.Short{Before: [2]mail.Epoch{mail.MaxEpoch, mail.MaxEpoch}})
 			}
 		}
-		w.run(hour / 4)
+		w.run(lateHour / 4)
 	}
-	w.must("the message that had never left", send(saved[1]))
+}
+
+// A section that is short of room forgets one stream. Others of the same hour have been saved, and have never left.
+func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
+	t.Parallel()
+	w := newLateSection(t)
+	w.runShort()
+	w.must("the message that had never left", w.sendSaved(1, 0))
 	for _, n := range w.nodes {
 		stop([]*node{n})
 		w.start(n)
-		w.run(2 * hour)
+		w.run(2 * lateHour)
 	}
-	if err := send(saved[0]); !errors.Is(err, mail.ErrClosed) {
+	if err := w.sendSaved(0, 0); !errors.Is(err, mail.ErrClosed) {
 		t.Errorf("the message of the forgotten stream gets: %v", err)
 	}
-	w.must("another, after restarts", send(saved[2]))
+	w.must("another, after restarts", w.sendSaved(2, 0))
+}
+
+// A sender is interrupted between two saved messages of one stream, while its section is short of room.
+func TestTheRestOfAStreamIsTakenDaysLater(t *testing.T) {
+	t.Parallel()
+	for name, stream := range map[string]int{"BegunInTime": 0, "BegunLate": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newLateSection(t)
+			if stream > 0 {
+				w.must("the first message", w.sendSaved(stream, 0))
+			}
+			w.runShort()
+			knownbug.Expect(t, "KN10", "may have closed it", w.sendSaved(stream, 1))
+		})
+	}
 }
