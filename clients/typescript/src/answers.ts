@@ -10,7 +10,7 @@ const overhead = 1 << 10;
 const maxForgotten = 1 << 16;
 
 /** Says which answer is wanted. */
-export const question = (from: Hex, id: Hex, confirmation: boolean): string => `${from}/${id}/${confirmation}`;
+export const question = (from: Hex, id: Hex, confirmation: boolean): string => `${from}/${id.toLowerCase()}/${confirmation}`;
 
 interface Waiter {
   resolve(letter: Mail): void;

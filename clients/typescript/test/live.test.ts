@@ -161,6 +161,24 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     assert.ok(late.map(text).join() === "three" ? late[0]!.missed === 2 : late.length === 3);
   });
 
+  test("discard waits for its predicate, and reports the predicate's error", async (t) => {
+    const [pest, friend, bob] = [identityIn("0"), identityIn("0"), identityIn("1")];
+    for (const from of [pest, friend]) await (await open(t, from)).send(bob.toString(), from === friend ? "hello" : "spam");
+    const reader = await open(t, bob);
+    await assert.rejects(reader.discard(pest.toString() as never), TypeError);
+    await assert.rejects(reader.discard(() => Promise.reject(new Error("no list"))), /no list/);
+    await reader.discard(async (from) => from === pest.toString());
+    assert.ok((await drain(reader)).map(text).includes("hello"));
+  });
+
+  test("a reply is found by either spelling of its letter's ID", async (t) => {
+    const [alice, bob] = [identityIn("0"), identityIn("1")];
+    const asker = await open(t, alice);
+    const id = (await asker.post(bob.toString(), "question")).id.toUpperCase();
+    await (await open(t, bob)).post(alice.toString(), "answer", { answers: id });
+    assert.equal((await asker.awaitReply(bob.toString(), id)).envelope?.answers, id.toLowerCase());
+  });
+
   test("a recipient blocks a sender, and discards mail that it has not read", async (t) => {
     const [pest, stranger, friend, bob] = [identityIn("0"), identityIn("0"), identityIn("0"), identityIn("1")];
     for (const from of [pest, stranger, friend]) await (await open(t, from)).send(bob.toString(), from === friend ? "hello" : "spam");
