@@ -13,6 +13,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"os/signal"
 	"sync/atomic"
@@ -81,7 +82,9 @@ func (c *chat) listen(ctx context.Context) error {
 }
 
 func (c *chat) talk(ctx context.Context) {
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, math.MaxInt) // Send refuses a line that is too long, and the chat goes on.
+	for lines.Scan() {
 		peer := c.peer.Load()
 		if peer == nil {
 			fmt.Println("nobody has written yet; give them your identity, or start again with theirs")
@@ -99,5 +102,8 @@ func (c *chat) talk(ctx context.Context) {
 				fmt.Printf("(line %d failed: %v)\n", sending.Number, err)
 			}
 		}()
+	}
+	if err := lines.Err(); err != nil {
+		fmt.Println("no more is sent:", err)
 	}
 }

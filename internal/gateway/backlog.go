@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -33,6 +34,8 @@ type line struct {
 	pause   time.Duration // after the first has failed
 	spent   time.Duration // on the calls in which it has
 	due     time.Time
+	// busySince is throttle.taken when the first letter first got a Retry-After, or nil.
+	busySince *uint64
 	// withdraw ends the offer of the first letter. It is nil unless that is on offer.
 	withdraw context.CancelFunc
 }
@@ -71,6 +74,9 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 			}
 			g.metrics.failed.Inc()
 			g.log.Warn("the program did not take a message", "id", letter.Position.Hash, "from", letter.From, "reason", err)
+			if busy, ok := errors.AsType[busyError](err); ok {
+				return false, busy
+			}
 			return false, nil
 		})
 	})
@@ -140,10 +146,12 @@ type offering struct {
 // offer posts each letter until it is taken, and only then its sender's next. One that fails holds up only its own
 // sender, who may be anyone. A failure may be slow, so letters that have failed get at most half of the workers.
 // A single worker tries no slow one again until the others have had as much time as the last failure took.
+// Any error from post ends the offering, except a busyError.
 func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.Letter) (taken bool, err error)) error {
 	lines := map[client.Identity]*line{}
 	var ready []*line // in turn; a line that is with a worker is neither ready nor failed
 	var failed retries
+	var asked throttle
 	workers, busy, retrying := max(b.workers, 1), 0, 0
 	ended := make(chan offering, workers)
 	start := func(l *line) {
@@ -157,18 +165,16 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			ended <- o
 		})
 	}
-	now := make(chan struct{})
-	close(now)
 	for {
-		var turn <-chan struct{}
+		var turn <-chan time.Time
 		if len(ready) > 0 && busy < workers {
-			turn = now
+			turn = time.After(time.Until(asked.until))
 		}
 		var o offering
 		var due <-chan time.Time
 		if !failed.isEmpty() && busy < workers && retrying < max(workers/2, 1) {
 			_, wait := failed.next()
-			due = time.After(wait)
+			due = time.After(max(wait, time.Until(asked.until.Add(firstPause)))) // ready lines go first
 		}
 		select {
 		case <-ctx.Done():
@@ -214,12 +220,18 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 		if withdrawn {
 			b.letGo(&next.letters[0])
 		}
+		refusal, isBusy := errors.AsType[busyError](o.err)
+		if isBusy {
+			asked.refused(next, refusal.until)
+		} else if o.taken {
+			asked.taken++
+		}
 		switch {
-		case o.err != nil:
+		case o.err != nil && !isBusy:
 			return o.err
 		case !o.taken && !withdrawn:
-			took := min(time.Since(o.began), lastPause) // it may have waited for a Retry-After
-			failed.add(next, took)
+			took := min(time.Since(o.began), lastPause) // an upload or a lease may have taken far longer
+			failed.add(next, took, refusal.until)
 			if workers == 1 {
 				failed.rest(took)
 			}
@@ -227,6 +239,7 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			delete(lines, next.letters[0].From)
 		default:
 			clear(next.letters[:1])
+			next.busySince = nil
 			next.letters, next.pause, next.spent, ready = next.letters[1:], 0, 0, append(ready, next)
 		}
 	}

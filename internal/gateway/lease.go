@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	MaxWorkers   = 10_000
 	defaultLease = 30 // seconds
 	maxLease     = 3600
+	// restartEvery is how often a response that is still being written starts the terms of its leases again.
+	restartEvery = 100 * time.Millisecond
 )
 
 var (
@@ -35,6 +38,7 @@ type lease struct {
 	renew  chan time.Duration
 	finish chan chan<- error // is given where to say that the acknowledgement is saved
 	ended  chan struct{}
+	sent   chan struct{} // has an element if more of the response that carries the lease has left
 }
 
 // lessor lends letters to workers.
@@ -45,19 +49,25 @@ type lessor struct {
 
 // lend waits for a worker, and then for the lease to end. It calls take if the worker has finished in time.
 func (d *lessor) lend(ctx context.Context, letter *client.Letter, take func() error) error {
-	l := &lease{rand.Text(), letter, make(chan time.Duration), make(chan chan<- error), make(chan struct{})}
+	l := &lease{
+		id: rand.Text(), letter: letter, renew: make(chan time.Duration), finish: make(chan chan<- error),
+		ended: make(chan struct{}), sent: make(chan struct{}, 1),
+	}
 	d.leases.Store(l.id, l)
 	defer d.leases.Delete(l.id)
 	defer close(l.ended)
+	var term time.Duration
 	var expiry <-chan time.Time
 	for offered := d.offered; ; {
 		select {
 		case offered <- l:
 			offered = nil
-		case term := <-l.renew:
+		case term = <-l.renew:
 			if term == 0 {
 				return errLeaseEnded
 			}
+			expiry = time.After(term)
+		case <-l.sent:
 			expiry = time.After(term)
 		case saved := <-l.finish:
 			err := take()
@@ -127,13 +137,39 @@ func (g *Gateway) serveLeases(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	w.Header().Set("Content-Type", "application/json")
-	if writeLeases(w, leases) != nil {
+	if writeLeases(&leaseWriter{w, leases, time.Now()}, leases) != nil {
 		for _, l := range leases {
 			_ = l.setTerm(0) // it may have ended already
 		}
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+// leaseWriter keeps the time that a response takes out of its leases' terms. A worker that stops reading still loses
+// the leases after one term.
+type leaseWriter struct {
+	response  io.Writer
+	leases    []*lease
+	restarted time.Time
+}
+
+func (w *leaseWriter) Write(p []byte) (written int, err error) {
+	for part := range slices.Chunk(p, 32<<10) {
+		n, err := w.response.Write(part)
+		written += n
+		if err != nil {
+			return written, err
+		}
+		if time.Since(w.restarted) < restartEvery {
+			continue
+		}
+		w.restarted = time.Now()
+		for _, l := range w.leases {
+			signal(l.sent)
+		}
+	}
+	return written, nil
 }
 
 func writeLeases(w io.Writer, leases []*lease) error {

@@ -41,6 +41,9 @@ func TestAChatKeepsWhatWasTypedDuringAnOutage(t *testing.T) {
 	l.hear(lines, "you are")
 	l.check(net.Kill(net.Nodes()[0].ID))
 	time.Sleep(time.Second)
+	_, err = io.WriteString(typed, string(make([]byte, 2*bufio.MaxScanTokenSize))+"\n")
+	l.check(err)
+	l.hear(lines, "not sent")
 	// The chat answers the last line, which is too long, once it is through with the others.
 	_, err = io.WriteString(typed, "one\ntwo\n"+string(make([]byte, client.MaxPlaintext+1))+"\n")
 	l.check(err)
