@@ -9,10 +9,10 @@ import (
 
 // resumeStream tries to go on in the stream to a recipient that the directory's last client has given up.
 // A client whose messages are held does not, since the number that it was granted might lie unused for long.
-func (c *Client) resumeStream(ctx context.Context, to Identity) {
+func (c *Client) resumeStream(ctx context.Context, to Identity, d draft) {
 	c.driver.mu.Lock()
 	o := c.streams[to.Address()]
-	restored := o != nil && o.restored
+	restored := o != nil && o.restored && o.fits(d)
 	c.driver.mu.Unlock()
 	if restored && !c.config.Hold {
 		o.resuming.Do(func() { o.resume(ctx) })

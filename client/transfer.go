@@ -13,6 +13,19 @@ import (
 // the receipt of the last proves all. That stream may be a restored one, which takes nothing else: every copy of the
 // directory signs the same bytes for each part.
 
+// sharedParts is the number by which a file must end, if it follows other letters in a stream. Members can recount
+// only a stream's last 256 messages to an old copy of the sender, and parts must not use those up.
+const sharedParts = 32
+
+// fits reports whether a letter may begin in the stream.
+func (o *outgoing) fits(d draft) bool {
+	if d.post == nil || d.post.parts() == 1 {
+		return true
+	}
+	tail := o.stream.Tail().Number
+	return tail == 0 || tail+uint64(d.post.parts()) <= sharedParts
+}
+
 // transfer is how far a file has come.
 type transfer struct {
 	delivered int  // parts

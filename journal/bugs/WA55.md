@@ -1,6 +1,6 @@
 # WA55. One later file turns a restored sender's letter into "may have arrived"
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of restored senders, on real processes, in 2 of 2 runs.
 
@@ -8,8 +8,10 @@ State: open.
 
 **Cause.** Members keep a stream's last 256 hashes. Each part of a file takes one, so 8.2 MB use them all. It is [SR1](SR1.md)'s bound, which the limits had stated in messages.
 
-**Fix.** None is kept. To keep the hashes of 256 files would take 17 MB for each stream.
-One was built in both clients: a file that follows other letters begins a new stream, unless it ends by number 32. Parts then take at most 31 of a letter's 256 hashes. It costs a stream for each large file, and a wait for the earlier receipts.
-Against simulated members, which keep 1,024 hashes, a restored Go client got its receipt after over 1,024 parts, in files of 20, 512 or 1,025, with and without restarts. The script below and the simulator were not run on it. That is what is left to do.
+**Fix.** In both clients, a file that follows other letters begins a new stream, unless it ends by number 32. Parts then take at most 31 of a letter's 256 hashes, and 225 later letters always fit.
+To keep the hashes of 256 files would take 17 MB for each stream.
+A first draft took the bound from `mail.Window` in Go, and its test passed against simulated members that kept 1,024 hashes. Those now keep 256, as real ones do. In TypeScript it overlooked a stream that was being resumed.
 
-**Test.** `TestOpenBugs/WA55` is expected to fail. `make open-bugs ONLY=WA55` runs [its script](../../internal/livetest/openbugs/scripts/wa55.py).
+**Test.** `TestLaterFilesLeaveARestoredLetterItsReceipt`, in `client`, and the first three tests on a network in `clients/typescript/test/files.test.ts`. `make open-bugs ONLY=WA55` runs [its script](../../internal/livetest/openbugs/scripts/wa55.py).
+
+**Cost.** A stream for each file of over 0.5 MB, and fewer for smaller ones. Such a file's first part waits for the receipts of earlier letters, and for a quorum's rank.

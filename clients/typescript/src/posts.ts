@@ -25,14 +25,14 @@ export class Posts {
 
   constructor(
     private readonly around: Section["around"], private readonly identity: Identity, private readonly bulk: Bulk,
-    private readonly outboxTo: (key: Hex) => Outbox,
+    private readonly outboxTo: (key: Hex, parts?: number) => Outbox,
   ) {}
 
   /** Goes on with the files in the store. Their outboxes must not have been flushed yet. */
   resume(files: SavedFile[], restored: Map<Hex, Outbox>): Promise<Delivery | undefined>[] {
     return files.map((file) => {
       const { to, first } = file;
-      const outbox = first ? restored.get(addressOf(to))!.holding(first)! : this.outboxTo(to);
+      const outbox = first ? restored.get(addressOf(to))!.holding(first)! : this.outboxTo(to, partsOf(file.envelope));
       return this.track(to, this.transfer(file, (transfer) => transfer.resume(outbox)));
     });
   }
@@ -59,9 +59,10 @@ export class Posts {
     const envelope = decode(Envelope, encode(Envelope, given)); // which throws if it cannot be sent
     const salt = newSalt();
     const seed = options.raw ? undefined : this.identity.postSeed(this.around.network.id, addressOf(to), salt);
-    if (partsOf(envelope) > 1) {
+    const parts = partsOf(envelope);
+    if (parts > 1) {
       const file = { to, envelope, salt, seed, first: undefined, sums: [] };
-      const start = (transfer: Transfer) => transfer.start(content, () => this.outboxTo(to), options);
+      const start = (transfer: Transfer) => transfer.start(content, () => this.outboxTo(to, parts), options);
       return this.track(to, this.inTurn(to, () => this.transfer(file, start)));
     }
     let data: Uint8Array | undefined;

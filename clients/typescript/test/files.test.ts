@@ -5,7 +5,7 @@ import { readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { directoryStore } from "../src/directory.js";
-import { parsePart } from "../src/envelope.js";
+import { parsePart, partsOf } from "../src/envelope.js";
 import {
   Client, Identity, InvalidError, type Mail, maxFile, memoryStore, type Network, type Options, parseNetwork,
   verifyReceiptFile,
@@ -44,6 +44,37 @@ describe("files and answers", { timeout: 300_000 }, () => {
     t.after(() => client.close());
     return client;
   }
+
+  for (const restart of [false, true]) {
+    test(`a large file leaves the stream of earlier letters, ${restart ? "after a" : "with no"} restart`, async (t) => {
+      const [options, bob] = [{ identity: new Identity(), store: memoryStore() }, new Identity()];
+      const [sizes, nonces] = [[1, 70_000, 1_100_000, 2, 70_000], [] as string[]];
+      let client = await open(t, options);
+      for (const size of sizes) {
+        nonces.push((await client.post(bob.toString(), randomBytes(size))).receipt.attestation.claim.stream.nonce);
+        if (restart) client = await client.close().then(() => open(t, options));
+      }
+      assert.notEqual(nonces[2], nonces[1]);
+      if (!restart) assert.deepEqual(nonces.map((nonce) => nonces.indexOf(nonce)), [0, 0, 2, 2, 4]);
+      assert.deepEqual((await drain(await open(t, { identity: bob }))).map(({ data }) => data.length), sizes);
+    });
+  }
+
+  test("a file counts the letters before it that are yet to be written, and keeps its turn", async (t) => {
+    const [options, bob] = [{ identity: new Identity(), store: memoryStore() }, new Identity()];
+    const sizes: number[] = [];
+    // The second client's first letter waits for the first client's stream.
+    for (const letters of [31, 1]) {
+      const client = await open(t, options);
+      const sent = Array.from({ length: letters }, () => client.send(bob.toString(), "x"));
+      const file = client.post(bob.toString(), randomBytes(letters === 1 ? 950_000 : 70_000));
+      const [{ receipt, envelope }] = await Promise.all([file, ...sent]);
+      assert.equal(receipt.message.number, BigInt(partsOf(envelope!)));
+      sizes.push(...sent.map(() => 1), envelope!.size);
+      await client.close();
+    }
+    assert.deepEqual((await drain(await open(t, { identity: bob }))).map(({ data }) => data.length), sizes);
+  });
 
   test("each client reads the other's files, confirms them, and verifies its receipts", async (t) => {
     const [client, bob] = [await open(t), (await local.identity("bob")).toString()];

@@ -89,7 +89,7 @@ var scripts = []script{
 	fixed("HG50"),
 	fixed("WA40"),
 	fixed("WA41"),
-	{bugID: "WA55", symptom: `a delivered letter ends with exit 1`},
+	fixed("WA55"),
 	{bugID: "KN13", symptom: `half a line is delivered`},
 	fixed("WA61"),
 	fixed("HG17"),
