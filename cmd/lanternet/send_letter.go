@@ -57,6 +57,10 @@ func (l *letterFlags) prepare(cmd *cobra.Command) error {
 				"`lanternet recv --json` prints each ID")
 		}
 	}
+	if cmd.Flags().Changed("deadline") && l.deadline == 0 {
+		return fail(exitUsage, errors.New("a --deadline of 0 has passed already"),
+			"give a positive duration, or leave the flag out")
+	}
 	if cmd.Flags().Changed("file") {
 		if err := l.openFile(); err != nil {
 			return err

@@ -95,6 +95,8 @@ func killedFileCommands(l *live) {
 func answeredCommands(l *live) {
 	l.name("bob", "10")
 	l.name("me", "00")
+	_, refusal := l.lanternet(2, "", "send", "bob", "halt", "--deadline", "0s")
+	l.contains(refusal, "has passed already")
 	out, hint := l.lanternet(3, "", "send", "bob", "reboot", "--json", "--confirm", "--await-reply",
 		"--deadline", "1ms",
 		"--receipt", "r.json", "--timeout", "8s")

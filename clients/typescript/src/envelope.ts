@@ -3,8 +3,8 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { signedBy } from "./quorum.js";
 import {
-  atMost, bool, bytes, type Codec, convert, decode, type Decoded, digest, encode, Hash, type Hex, must, optional,
-  Signature, struct, time, utf8, zeros,
+  atMost, bool, bytes, type Codec, convert, decode, type Decoded, digest, encode, Hash, type Hex, lastTime, must,
+  optional, Signature, struct, time, utf8, zeros,
 } from "./wire.js";
 
 /** The size of the largest content. */
@@ -35,9 +35,16 @@ export interface Envelope {
   size: number;
 }
 
+/** Zero stands for no date, so no date may have that time. */
+function millisecondsOf(value: Date | undefined): number {
+  const ms = value?.getTime();
+  must(ms === undefined || (ms > 0 && ms <= lastTime), `the time ${value} is not between 1970 and 9999`);
+  return ms ?? 0;
+}
+
 const strict = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 const text = convert(bytes(255), (data) => strict.decode(data), utf8);
-const date = convert(time, (ms) => (ms === 0 ? undefined : new Date(ms)), (value) => value?.getTime() ?? 0);
+const date = convert(time, (ms) => (ms === 0 ? undefined : new Date(ms)), millisecondsOf);
 const nonzero = (id: Hex) => (must(id !== zeros, "the ID that is answered is zero"), id);
 
 export const Envelope: Codec<Envelope> = struct({

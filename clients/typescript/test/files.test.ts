@@ -150,6 +150,11 @@ describe("files and answers", { timeout: 300_000 }, () => {
     const [to, lookalike] = [client.identity.toString(), "\0lanternet/envelope\0\x01\0\0\0\0\0\0\x01\0\x01x"];
     await assert.rejects(client.post(to, new Uint8Array(maxFile + 1)), /over the limit/);
     await assert.rejects(client.post(to, "", { name: "x".repeat(256) }), /over the limit/);
+    for (const time of [0, -1, NaN, 3e14]) {
+      for (const field of ["deadline", "sent"]) {
+        await assert.rejects(client.post(to, "", { [field]: new Date(time) }), /not between 1970 and 9999/);
+      }
+    }
     await client.send(to, lookalike);
     assert.deepEqual((await drain(client)).map(text), [lookalike]);
   });
