@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** The predicate is awaited, its error is the call's, and IDs are compared in small letters. Go's types exclude all three.
 
-**Test.** "discard waits for its predicate…" and "a reply is found by either spelling…", in `clients/typescript/test/live.test.ts`.
+**Test.** "discard waits for its predicate…" and "a reply is found by either spelling…", in `clients/typescript/test/live.test.ts`. Without the fix neither ends. The other callbacks are [WA69](WA69.md).
 
 **Cost.** None on the message path.

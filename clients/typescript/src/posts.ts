@@ -1,4 +1,5 @@
 import type { Bulk } from "./bulk.js";
+import { checkCallbacks } from "./callbacks.js";
 import { Envelope, maxFile, partsOf, plaintextOf } from "./envelope.js";
 import type { Identity } from "./identity.js";
 import { type Delivery, newSalt, type Outbox, type SendOptions } from "./outbox.js";
@@ -8,6 +9,11 @@ import type { SavedFile } from "./savedfile.js";
 import type { Section } from "./section.js";
 import { Transfer } from "./transfer.js";
 import { decode, encode, type Hex, must } from "./wire.js";
+
+function checkedCopy({ raw, onSaved, onAccepted, onProgress }: SendOptions): SendOptions {
+  checkCallbacks({ onSaved, onAccepted, onProgress });
+  return { raw, onSaved, onAccepted, onProgress };
+}
 
 /**
  * Hands letters to the outboxes, each recipient's in the order of the calls. A file holds up those after it.
@@ -50,11 +56,13 @@ export class Posts {
     });
   }
 
-  send(to: Hex, data: Uint8Array, { ...options }: SendOptions): Promise<Delivery> {
+  send(to: Hex, data: Uint8Array, asked: SendOptions): Promise<Delivery> {
+    const options = checkedCopy(asked);
     return this.inTurn(to, () => this.outboxTo(to).send(to, data, options));
   }
 
-  post(to: Hex, given: Envelope, content: Blob, { ...options }: SendOptions): Promise<Delivery> {
+  post(to: Hex, given: Envelope, content: Blob, asked: SendOptions): Promise<Delivery> {
+    const options = checkedCopy(asked);
     must(content.size <= maxFile, `content of ${content.size} bytes is over the limit of ${maxFile}`);
     const envelope = decode(Envelope, encode(Envelope, given)); // which throws if it cannot be sent
     const salt = newSalt();
