@@ -15,6 +15,10 @@ State: open.
 
 A second try took what is parked or queued off the count, and let a total that was counted during a reading fall again. In Go the final totals were then right wherever the reader stopped, and no later loss was hidden. But one count during a reading was still 1 in place of 0, probably for a letter on the line. It also gives up the promise that the total only grows. The simulator was not run on it, and it is not kept.
 
-What is left to try is to add to that: once the count has grown, ask a quorum again about the pages that arrive later, and drop their discarded letters.
+A third try, in Go, took those letters off the count and kept the total from falling. Two letters in one page then added up, and so did three streams of two, and no earlier loss was hidden. The test's own case still counted one too many.
+That letter is indeed on the line: simulated members serve two to a page, and a reader takes no page before it has yielded the last. So any backlog of over a page shows the bug, and this try is not kept either. The simulator was not run on it.
+
+What is left needs a new step in both readers: once the count has grown, ask a quorum again about every letter that is not in hand, and drop the discarded ones. That must cover a page that is half verified, and letters that come to hand during the count.
+TypeScript would also have to count a letter as had before it is acknowledged.
 
 **Test.** `TestMailThatIsStillYieldedIsNotMissed`, in `client`, is expected to fail.
