@@ -62,7 +62,7 @@ func (a *app) diagnose(ctx context.Context, s *settings, url string) ([]doctor.F
 		if err != nil {
 			return nil, err
 		}
-		return doctor.Examine(ctx, config, s.ownAPI())
+		return doctor.Examine(ctx, config, s.ownAPIs())
 	}
 	network, err := (&home{app: a, networkFile: s.network}).network()
 	if err != nil {
@@ -80,19 +80,16 @@ func (s *settings) hasNode() bool {
 	return err == nil
 }
 
-// ownAPI returns the URL of the node's API, from its own machine.
-func (s *settings) ownAPI() string {
-	if s.apiURL != "" {
-		return s.apiURL
-	}
-	scheme := "http://"
+// ownAPIs returns the URLs at which the node may answer its own machine. The listener's comes first, since it needs no
+// name, certificate or router. The public one serves if the node was given another --api than this command.
+func (s *settings) ownAPIs() []string {
 	host, port, _ := net.SplitHostPort(s.api)
-	if s.tlsCert != "" { // the certificate is for the public name
-		scheme = "https://"
-		host, _, _ = net.SplitHostPort(s.endpoint)
-	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
-	return scheme + net.JoinHostPort(host, port)
+	urls := []string{"http://" + net.JoinHostPort(host, port)}
+	if s.apiURL != "" {
+		urls = append(urls, s.apiURL)
+	}
+	return slices.Compact(urls)
 }

@@ -1,10 +1,15 @@
 package main
 
 import (
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -40,6 +45,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "await": await, "sleep": sleep, "capture": capture, "terminate": terminate,
+			"certify": certify,
 		},
 	})
 }
@@ -100,4 +106,23 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 func terminate(ts *testscript.TestScript, _ bool, _ []string) {
 	running := ts.BackgroundCmds()
 	ts.Check(running[len(running)-1].Process.Signal(syscall.SIGTERM))
+}
+
+// certify ADDRESS writes cert.pem and key.pem for that address's host, and has the commands trust the certificate.
+func certify(ts *testscript.TestScript, _ bool, args []string) {
+	host, _, err := net.SplitHostPort(args[0])
+	ts.Check(err)
+	public, private, err := ed25519.GenerateKey(nil)
+	ts.Check(err)
+	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(host)}, NotAfter: time.Now().Add(24 * time.Hour)}
+	certificate, err := x509.CreateCertificate(cryptorand.Reader, template, template, public, private)
+	ts.Check(err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	ts.Check(err)
+	save := func(name, kind string, der []byte) {
+		ts.Check(os.WriteFile(ts.MkAbs(name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600))
+	}
+	save("cert.pem", "CERTIFICATE", certificate)
+	save("key.pem", "PRIVATE KEY", key)
+	ts.Setenv("SSL_CERT_FILE", ts.MkAbs("cert.pem"))
 }

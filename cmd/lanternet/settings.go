@@ -72,7 +72,7 @@ func (s *settings) register(cmd *cobra.Command) {
 	f.StringVar(&s.apiURL, "api-url", "", "`URL` at which applications reach this node (default: the endpoint's host)")
 	// TLS hides the API's calls from those on the way, and lets a page from an HTTPS origin reach the node; no gain was measured. It is off
 	// because it takes a name and a certificate, and answers are signed anyway. Turn it on to forward for browsers. See journal/forwarding.md.
-	f.StringVar(&s.tlsCert, "tls-cert", "", "certificate `file` with which to serve the API over TLS")
+	f.StringVar(&s.tlsCert, "tls-cert", "", "certificate `file` with which to serve the API over TLS as well")
 	f.StringVar(&s.tlsKey, "tls-key", "", "key `file` of that certificate")
 	f.StringVar(&s.admin, "admin", "127.0.0.1:"+adminPort, "loopback `address` for metrics and health, or \"off\"")
 	f.StringArrayVar(&s.seeds, "seed", nil, "a node to join through, besides the anchors, as `key@host:port`; may be repeated")
@@ -90,19 +90,21 @@ func (s *settings) register(cmd *cobra.Command) {
 // load returns a node's configuration, all but its listeners and its log.
 func (s *settings) load() (node.Config, error) {
 	dir := node.Dir(s.dir)
-	for _, path := range []string{dir.EndpointFile(), dir.SettingsFile()} {
-		saved, err := textfile.Read(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return node.Config{}, err // A disk's error may pass, so it is no bad usage.
-		}
-		if err := s.apply(saved); err != nil {
-			return node.Config{}, fail(exitUsage, fmt.Errorf("%s: %w", path, err), "the settings are the flags that `lanternet node --help` lists")
-		}
+	if err := s.applyFile(dir.EndpointFile()); err != nil {
+		return node.Config{}, err
+	}
+	remembered, err := s.endpointFile() // before the settings, which must count only while they are in their file
+	if err == nil {
+		err = s.applyFile(dir.SettingsFile())
+	}
+	if err != nil {
+		return node.Config{}, err
 	}
 	config, err := s.parse()
 	if err != nil {
 		return config, fail(exitUsage, err, "see `lanternet node --help`")
 	}
+	config.EndpointFile = remembered
 	if s.tlsCert != "" {
 		// A renewal may be half done, so this too is no bad usage.
 		if config.TLS, err = node.ServeCertificate(s.tlsCert, s.tlsKey); err != nil {
@@ -125,6 +127,19 @@ func (s *settings) endpointFile() ([]byte, error) {
 		return nil, nil
 	}
 	return toml.Marshal(map[string]string{"endpoint": s.endpoint, "api-url": s.apiURL})
+}
+
+// applyFile is apply for a file, which may be missing.
+func (s *settings) applyFile(path string) error {
+	saved, err := textfile.Read(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err // A disk's error may pass, so it is no bad usage.
+	}
+	if err := s.apply(saved); err != nil {
+		const hint = "the settings are the flags that `lanternet node --help` lists"
+		return fail(exitUsage, fmt.Errorf("%s: %w", path, err), hint)
+	}
+	return nil
 }
 
 // apply sets the flags that a settings file names, and that the command line has not set.

@@ -74,7 +74,7 @@ func (a *app) statusCommand() *cobra.Command {
 				status, err = api.NewRemote(api.NewTransport(), url).Status(ctx)
 			}
 			if err != nil {
-				return fail(exitUnreachable, fmt.Errorf("no node answers at %s: %w", url, err), "start one with `lanternet node`, or name one with --node, as https://HOST:PORT if it uses TLS")
+				return fail(exitUnreachable, fmt.Errorf("no node answers at %s: %w", url, err), "start one with `lanternet node`, or name one with --node")
 			}
 			now := time.Now()
 			report := describe(&status, now)

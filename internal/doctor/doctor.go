@@ -49,14 +49,14 @@ type Finding struct {
 	Hint    string  `json:"hint,omitempty"`
 }
 
-// Examine checks the machine of a node, which may be running with its API at url.
-func Examine(ctx context.Context, config node.Config, url string) ([]Finding, error) {
+// Examine checks the machine of a node, which may be running with its API at one of some URLs.
+func Examine(ctx context.Context, config node.Config, urls []string) ([]Finding, error) {
 	c, err := newCaller(config.Network)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
-	absent := c.ask(ctx, url)
+	absent := c.findOwn(ctx, config.Dir, urls)
 	doors := slices.Concat(config.Network.Latest().Contacts(), config.Seeds)
 	witnesses := slices.Clone(doors)
 	for _, member := range c.status.Members() {
@@ -74,11 +74,13 @@ func Examine(ctx context.Context, config node.Config, url string) ([]Finding, er
 		func(ctx context.Context) Finding { return outbound(ctx, c.stranger, doors) },
 	}
 	if absent != nil {
-		unchecked := Finding{"inbound", Warning, "not checked, as no node answers at " + url, "start the node, and run this again"}
+		unchecked := Finding{"inbound", Warning, "not checked, as " + absent.Error(), absentHint}
 		return append(runAll(ctx, checks...), unchecked), nil
 	}
 	return runAll(ctx, append(checks, c.inbound, c.api, c.section)...), nil
 }
+
+const absentHint = "start the node, and run this again with the node's flags"
 
 type check func(context.Context) Finding
 

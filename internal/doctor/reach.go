@@ -2,9 +2,9 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/inward"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/daemon/transport"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/quorum"
@@ -21,7 +22,7 @@ import (
 // line is a way to call nodes, as a stranger.
 type line struct {
 	stranger *transport.Identity
-	web      *http.Transport
+	web      *api.Transport
 }
 
 func newLine(network *chain.Network) (line, error) {
@@ -49,7 +50,8 @@ func newCaller(network *chain.Network) (*caller, error) {
 	if err != nil {
 		return nil, err
 	}
-	guarded.stranger.Guard, guarded.web.DialContext = inward.ForClient(network), inward.Refusing(network).DialContext
+	guarded.stranger.Guard = inward.ForClient(network)
+	guarded.web = api.NewTransportDialing(inward.Refusing(network).DialContext)
 	return &caller{line: given, guarded: guarded}, nil
 }
 
@@ -95,6 +97,24 @@ func (c *caller) ask(ctx context.Context, url string) (err error) {
 	c.url = url
 	c.status, err = api.NewRemote(c.web, url).Status(ctx)
 	return err
+}
+
+// findOwn asks at each URL until a directory's node answers. If its key cannot be read, any node is taken for it.
+func (c *caller) findOwn(ctx context.Context, dir node.Dir, urls []string) error {
+	secret, unknown := node.ReadKey(dir.KeyFile())
+	var failures []string
+	for _, url := range urls {
+		switch err := c.ask(ctx, url); {
+		case err != nil:
+			failures = append(failures, fmt.Sprintf("no node answers at %s: %v", url, err))
+		case unknown == nil && c.status.Node.Key != secret.Public():
+			failures = append(failures, "another node answers at "+url)
+		default:
+			return nil
+		}
+	}
+	c.status = call.Status{}
+	return errors.New(strings.Join(failures, "; "))
 }
 
 // listed returns the contact that others use: the one in the census or in a later move, or until there is one, the node's own.

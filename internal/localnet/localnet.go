@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,7 +65,7 @@ type Net struct {
 	// lock is on the network's directory, and ends with this process. The nodes inherit
 	// nodesLock, which is on their directories' parent, so it lasts until they have all ended.
 	lock, nodesLock *os.File
-	transport       *http.Transport
+	transport       *api.Transport
 
 	mu        sync.Mutex
 	nodes     []Node

@@ -39,7 +39,7 @@ type Map struct {
 	URL string
 
 	server    *http.Server
-	transport *http.Transport
+	transport *api.Transport
 	post      *post
 }
 

@@ -1,4 +1,4 @@
-# KN16. Six open bugs have no expected failure that CI runs
+# KN16. Four open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -15,8 +15,6 @@ State: open.
 | [CA1](CA1.md) | `busy-partition.json` passes in the simulator. The real run needs seven cores of its own. |
 | [HT1](HT1.md) | Not tried. It has 8,000 simulated nodes, and when the hostile member leads differs from build to build. |
 | [HG99](HG99.md) | Not tried. It has shown only on real processes. |
-| [HG102](HG102.md) | Not tried. It needs four hosts with names and a certificate. |
-| [WA64](WA64.md) | Not tried. It needs four hosts with names and a certificate. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
 
 **Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.

@@ -24,7 +24,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA56](WA56.md): A gateway can still give the receipt of a key that another copy has deleted, until it next reads the key log. Nothing is sent twice. (`TestApplications/either_gateway_answers_for_a_key`)
 - [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late in a stream that has had a receipt, or from a sender that opened over a thousand streams that day. A late stream can also be cut short if its sender is interrupted. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
 - [WA63](WA63.md): If a node's directory is restored from before it first joined, and it is told to leave before its section finds it, `leave` exits with 0 while the section still lists it. The section evicts it as it would a dead member. (`TestADirectoryFromBeforeJoiningLeavesNoSeatBehind`)
-- [WA64](WA64.md): `doctor` says that no node answers beside a running founder with TLS, skips three checks, and exits with 0. (no test)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
 ## A section stops, or refuses new mail
@@ -47,7 +46,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
-- [HG102](HG102.md): If all four nodes of a running network, which are its anchors, get `tls-cert` and `tls-key`, `send` exits with 6 unless it is given `--node https://…`. `status` and `doctor` pass. Nothing is lost. (no test)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
 
@@ -97,4 +95,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## In the tests
 
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Six open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Four open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

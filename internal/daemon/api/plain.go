@@ -4,9 +4,7 @@ import (
 	"context"
 	"io"
 	"iter"
-	"net"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -14,19 +12,6 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/api/pb"
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 )
-
-// NewTransport returns a transport that speaks HTTP/2, with or without TLS, so
-// that all calls to a node share one connection, and that notices a dead one.
-func NewTransport() *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Transport{
-		Protocols: &protocols, DisableCompression: true, IdleConnTimeout: 2 * time.Minute,
-		DialContext: (&net.Dialer{KeepAlive: -1}).DialContext, // the pings do that work
-		HTTP2:       &http.HTTP2Config{SendPingTimeout: 30 * time.Second, PingTimeout: 10 * time.Second},
-	}
-}
 
 // Remote is one node, seen from a client.
 type Remote = remote.Node

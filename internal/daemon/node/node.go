@@ -36,7 +36,7 @@ type Config struct {
 	// Peers is where other nodes connect. API, for applications, and Admin, for
 	// metrics and health, may be nil. Run closes them all.
 	Peers, API, Admin net.Listener
-	// TLS, if set, protects the API.
+	// TLS, if set, protects the API for the clients that ask for it.
 	TLS *tls.Config
 	// Endpoint and APIURL are what the node tells others. They default to the listeners' addresses, and then follow the machine's.
 	Endpoint, APIURL string

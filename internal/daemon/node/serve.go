@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -37,17 +36,6 @@ func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
 		request = send
 	}
 	return b.calls.start(ctx, request)
-}
-
-// secured puts a listener behind TLS, if that is configured. The server cannot see that through
-// the guard, and so knows HTTP/2 by its preface, which clients send with TLS as they do without.
-func secured(listener net.Listener, config *tls.Config) net.Listener {
-	if config == nil {
-		return listener
-	}
-	config = config.Clone()
-	config.NextProtos = []string{"h2", "http/1.1"}
-	return tls.NewListener(listener, config)
 }
 
 // serveHTTP serves on a listener, if there is one, until stop is called.

@@ -18,28 +18,43 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/core"
 )
 
-func TestAPIOverTLS(t *testing.T) {
+func TestAPIWithAndWithoutTLS(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil) // for its certificate
 	defer issuer.Close()
 	network, secure := testNetwork(t, "test"), &tls.Config{Certificates: issuer.TLS.Certificates}
 	for _, remote := range []bool{false, true} {
 		listener, err := rawio.Listen("127.0.0.1:0")
 		must(t, err)
-		url, guard, inner := "https://"+listener.Addr().String(), api.NewGuard(), listener
+		address, guard, inner := listener.Addr().String(), api.NewGuard(), listener
 		if remote {
 			inner = farListener{listener, func(*farConn) {}}
 		}
 		t.Cleanup(serveHTTP(guard.Listener(secured(inner, secure)), guard.Handler(&backend{file: newNetworkFile("", network, nil), calls: newCalls(newInbox())}), slog.New(slog.DiscardHandler)))
 
+		silent, err := net.Dial("tcp", address) // which must hold up nobody
+		must(t, err)
+		t.Cleanup(func() { silent.Close() })
+
 		older, web := issuer.Client().Transport.(*http.Transport), api.NewTransport()
-		web.TLSClientConfig = older.TLSClientConfig.Clone()
-		for _, transport := range []*http.Transport{older, web} { // HTTP/1.1, and HTTP/2 alone
-			got, err := api.NewRemote(transport, url).Network(t.Context())
-			if must(t, err); got.ID != network.ID {
-				t.Error("another network answered")
+		web.Secure.TLSClientConfig = older.TLSClientConfig.Clone()
+		for _, url := range []string{"https://" + address, "http://" + address} {
+			for _, transport := range []http.RoundTripper{older, web} { // HTTP/1.1, and HTTP/2 alone
+				got, err := api.NewRemote(transport, url).Network(t.Context())
+				if must(t, err); got.ID != network.ID {
+					t.Error("another network answered")
+				}
 			}
-			transport.CloseIdleConnections()
 		}
+		older.CloseIdleConnections()
+		web.CloseIdleConnections()
+
+		distrustful := api.NewTransport()
+		_, err = api.NewRemote(distrustful, "http://"+address).Network(t.Context())
+		must(t, err)
+		if _, err := api.NewRemote(distrustful, "https://"+address).Network(t.Context()); err == nil {
+			t.Error("a call for an https:// URL went over the plain connection")
+		}
+		distrustful.CloseIdleConnections()
 	}
 }
 
@@ -57,7 +72,7 @@ func TestAConnectionThatClosesDuringACallIsForgotten(t *testing.T) {
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	web := api.NewTransport()
-	web.DialContext = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	web.Plain.DialContext = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
 	go api.NewRemote(web, "node").Status(t.Context())
 	<-called
 	must(t, socket.Close())

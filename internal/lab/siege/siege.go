@@ -203,7 +203,7 @@ const (
 )
 
 func transportAt(group byte, host int) *http.Transport {
-	transport := api.NewTransport()
+	transport := api.NewTransport().Plain
 	transport.DialContext = dialerAt(group, 1+host).DialContext
 	return transport
 }

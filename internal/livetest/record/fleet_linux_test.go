@@ -80,7 +80,7 @@ type fleet struct {
 	program   string
 	dir       string
 	network   *chain.Network
-	transport *http.Transport
+	transport *api.Transport
 	began     time.Time
 	peers     []*peer // the first is the anchor
 }

@@ -42,8 +42,8 @@ func (r Remote) call(ctx context.Context, url string, do func(context.Context, a
 	if url == r.URL {
 		return do(ctx, r.Anchor)
 	}
-	transport := api.NewTransport()
-	transport.DialContext, transport.DisableKeepAlives = inward.Refusing(r.Network).DialContext, true
+	transport := api.NewTransportDialing(inward.Refusing(r.Network).DialContext)
+	transport.Plain.DisableKeepAlives, transport.Secure.DisableKeepAlives = true, true
 	defer transport.CloseIdleConnections()
 	return do(ctx, api.NewRemote(transport, url))
 }
