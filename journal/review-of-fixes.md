@@ -47,7 +47,7 @@ By reading, an offer of over 4,096 streams that their sources have all forgotten
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
 - With 2,000 streams to a section that was down for 80 s, TypeScript reported only 236 of about 4,000 letters as accepted. That is one run, with no control.
 - The seeds 1 to 1,200 of `--plain` all passed at e900ac60. At 500e625f one failed ([HG74](bugs/HG74.md)).
-- `network stamps` turns from 7 to 0 when an overlap ends with no log closed. By reading, `revise` takes a stale file and a negative overlap.
+- `network stamps` turns from 7 to 0 when an overlap ends with no log closed. That was left, by reading: no log can be closed from then on, so the old anchors may go. It does not say that their last stamps have ended. That `revise` took a stale file was [WA68](bugs/WA68.md). It did refuse a negative overlap.
 - At 256 kbit/s TypeScript sent up to three times more slowly after 1d436b53. By reading, a salvage still has a fixed time for each page.
 - Two of 16,059 letters from six clients of one identity were falsely marked as late, before [WA57](bugs/WA57.md) was fixed. That run was not repeated.
 - **A suspected loss, yet to be repeated.** In one of six runs at 290e017c, disks filled during leaves and joins. All eight members then stayed unready for 200 s, and one accepted message without a receipt was missing from two complete drains. Nobody checked that the test had freed the disks.

@@ -78,11 +78,15 @@ func (a *app) networkStampsCommand() *cobra.Command {
 	return cmd
 }
 
+func errOldNetworkFile() error {
+	return fail(exitUnhealthy, errors.New("this network file is out of date"),
+		"give --network the network.json of a running node")
+}
+
 func logsVerdict(logs []anchorLog) error {
 	switch {
 	case slices.ContainsFunc(logs, func(log anchorLog) bool { return log.newer }):
-		return fail(exitUnhealthy, errors.New("this network file is out of date"),
-			"give --network the network.json of a running node")
+		return errOldNetworkFile()
 	case slices.ContainsFunc(logs, func(log anchorLog) bool { return !log.Done }):
 		return fail(exitUnhealthy, errors.New("not every anchor has every log"), "keep all running, and ask again")
 	}
@@ -146,6 +150,9 @@ func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft
 	if err != nil {
 		a.progress("%v", err)
 	}
+	if s.outdated(ctx, network, reports) {
+		return errOldNetworkFile()
+	}
 	var short int
 	draft.Logs, short = reports.Heads(network, time.Now())
 	switch {
@@ -159,6 +166,16 @@ func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft
 				"give --stamps on a machine that is offline, or --abandon-stamps if they are lost for good")
 	}
 	return nil
+}
+
+// outdated reports whether a network file has a successor already, of which a draft would be the rival.
+// A stolen anchor must not stop its own removal. So an anchor must show that successor, or offline, a threshold claim it.
+func (s sealing) outdated(ctx context.Context, network *chain.Network, reports stamplog.Reports) bool {
+	ahead := reports.Ahead(network)
+	if s.file != "" {
+		return len(ahead) >= network.Latest().Threshold
+	}
+	return stamplog.ShowSuccessor(ctx, network, ahead)
 }
 
 func readReports(network *chain.Network, path string) (stamplog.Reports, error) {

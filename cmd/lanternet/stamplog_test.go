@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/stamplog"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Waiting cures an anchor that is behind, and never a network file that is.
@@ -52,6 +53,30 @@ func TestALogThatIsBeingRestoredIsSealedButDoesNotCount(t *testing.T) {
 		reports[0].Anchor.Key = b.Network.Latest().Anchors[0].Signer
 		if heads, short := reports.Heads(b.Network, b.Now); len(heads) != 1 || short != 1 {
 			t.Errorf("in state %d it seals %v, and is %d short", state, heads, short)
+		}
+	}
+}
+
+// Or else a thief of its key could stop the revision that removes it.
+func TestOneAnchorsWordDoesNotStopADraft(t *testing.T) {
+	b := chaintest.New(chaintest.Config{})
+	b.Revise(func(terms *chain.Terms) {
+		terms.Anchors, terms.Threshold = nil, 2
+		for range 3 { // with no API, so none can show a revision
+			contact := chain.Contact{Key: quorum.GenerateSecret().Public()}
+			terms.Anchors = append(terms.Anchors, chain.Anchor{Signer: quorum.GenerateSecret().Public(), Contact: contact})
+		}
+	})
+	terms := b.Network.Latest()
+	var reports stamplog.Reports
+	for _, anchor := range terms.Anchors {
+		reports = append(reports, call.LogReport{Revision: terms.Number + 1, Anchor: chain.Endorsement{Key: anchor.Signer}})
+		if (sealing{}).outdated(t.Context(), b.Network, reports) {
+			t.Errorf("%d anchors stop a draft without showing a revision", len(reports))
+		}
+		offline := sealing{file: "stamps.json"}.outdated(t.Context(), b.Network, reports)
+		if offline != (len(reports) >= terms.Threshold) {
+			t.Errorf("with %d saved reports of a later revision, outdated is %v", len(reports), offline)
 		}
 	}
 }

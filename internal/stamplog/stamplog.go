@@ -62,6 +62,29 @@ func Ask(ctx context.Context, n *chain.Network, anchors []chain.Anchor) (Reports
 	return reports, errors.Join(errs...)
 }
 
+// Ahead returns the anchors that claim a later revision than a network has.
+func (rs Reports) Ahead(n *chain.Network) []chain.Anchor {
+	return slices.DeleteFunc(slices.Clone(n.Latest().Anchors), func(anchor chain.Anchor) bool {
+		r := rs.Of(anchor)
+		return r == nil || r.Revision <= n.Latest().Number
+	})
+}
+
+// ShowSuccessor reports whether one of some anchors has a signed revision that follows a network's latest.
+func ShowSuccessor(ctx context.Context, n *chain.Network, anchors []chain.Anchor) bool {
+	transport := api.NewTransport()
+	defer transport.CloseIdleConnections()
+	return slices.ContainsFunc(anchors, func(anchor chain.Anchor) bool {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		held, err := api.NewRemote(transport, anchor.API).Network(ctx)
+		if err != nil || held.ID != n.ID {
+			return false
+		}
+		return held.Knows(n.LatestID()) && held.LatestID() != n.LatestID()
+	})
+}
+
 func signed(n *chain.Network, r *call.LogReport) bool {
 	return n.Signed(r.Anchor.Key, r.Digest(n), r.Anchor.Signature)
 }
