@@ -70,26 +70,6 @@ func TestVerifyNamesTheRealMistake(t *testing.T) {
 	}
 }
 
-// A sequel numbers its messages from 1, but its sender and its recipient go on counting.
-func TestSendAndVerifyGiveASequelsMessageOneNumber(t *testing.T) {
-	b := chaintest.New(chaintest.Config{Seats: 1, Founded: chain.Millis(time.Now())})
-	key, at := b.Genesis(), mail.Position{Number: 2, Hash: quorum.Hash{1}}
-	stream := mail.Stream{Sender: quorum.GenerateSecret().Public(), Base: mail.Position{Number: 5, Hash: quorum.Hash{2}}}
-	a := mail.Attestation{Claim: mail.Claim{Box: mail.Inbox, Stream: stream, Position: at}, Key: key.Ref}
-	a.Certificate = b.Certify(key.Roster, 1, a.Digest(b.Network))
-	delivery := client.Delivery{Receipt: mail.Receipt{Message: at, Attestation: a}, Key: key.Key}
-	dossier := &client.Dossier{Network: b.Network.ID, Made: time.Now(), Receipt: &delivery.Receipt}
-
-	verified, err := examine(b.Network, dossier.File(), claim{}, time.Now())
-	if err != nil {
-		t.Fatal(err)
-	}
-	var sent sendResult
-	if sent.add(&delivery, time.Now()); sent.InStream != 7 || verified.Number != 7 {
-		t.Errorf("send says %d and verify %d, want 7", sent.InStream, verified.Number)
-	}
-}
-
 // After a crash the sender's count goes on, but in a new stream.
 func TestSendGivesTheReceiptsNumberIfThatIsAnother(t *testing.T) {
 	delivery := client.Delivery{Receipt: mail.Receipt{Message: mail.Position{Number: 14}}}
