@@ -44,6 +44,7 @@ type plot struct {
 	messages map[mail.Position]mail.Message
 	tips     []mail.Position
 	attested [2][]*mail.Attestation // by box
+	repeated []*mail.Attestation    // receipts that a source has asked for outside a delivery
 }
 
 // path returns the messages from the first to a position.
@@ -108,6 +109,10 @@ func (s *schemer) overhear(from *node, to quorum.PublicKey, message peer.Message
 		s.note(&m.Attestation)
 	case *peer.Receipt:
 		s.note(&m.Attestation)
+	case *peer.Recertified:
+		if p := s.check(&m.Attestation); p != nil && m.Attestation.Box == mail.Inbox {
+			p.repeated = append(p.repeated, &m.Attestation)
+		}
 	case *peer.Propose:
 		s.rounds[from] = append(s.rounds[from][max(len(s.rounds[from])-8, 0):], m)
 	case *peer.Greeting:
@@ -125,20 +130,41 @@ func (s *schemer) overhear(from *node, to quorum.PublicKey, message peer.Message
 	return !onMailsWay(message) || !slices.Contains(s.liars, from) && !among(s.liars, to)
 }
 
-// note keeps an attestation, and fails if it is not on one chain with all the others.
-func (s *schemer) note(a *mail.Attestation) {
+// check fails if an attestation is not on one chain with all the others. It returns the attestation's plot, or nil.
+func (s *schemer) check(a *mail.Attestation) *plot {
 	i := slices.IndexFunc(s.plots, func(p *plot) bool { return p.stream == a.Stream })
 	if i < 0 {
-		return
+		return nil
 	}
 	p := s.plots[i]
-	for _, other := range slices.Concat(p.attested[:]...) {
+	for _, other := range slices.Concat(p.attested[mail.Outbox], p.attested[mail.Inbox], p.repeated) {
 		if !p.passes(a.Position, other.Position) && !p.passes(other.Position, a.Position) {
 			s.Fatalf("rivals were attested: %v and %v", a.Claim, other.Claim)
 		}
 	}
-	if !slices.ContainsFunc(p.attested[a.Box], func(old *mail.Attestation) bool { return old.Claim == a.Claim && old.Key == a.Key }) {
+	return p
+}
+
+// note checks an attestation, and keeps it for the schemers to use.
+func (s *schemer) note(a *mail.Attestation) {
+	same := func(old *mail.Attestation) bool { return old.Claim == a.Claim && old.Key == a.Key }
+	if p := s.check(a); p != nil && !slices.ContainsFunc(p.attested[a.Box], same) {
 		p.attested[a.Box] = append(p.attested[a.Box], a)
+	}
+}
+
+// expectArrived fails unless a message has had a receipt, and is in the inboxes of the honest part of a quorum.
+func (s *schemer) expectArrived(plot int, number uint64) {
+	p := s.plots[plot]
+	covers := func(a *mail.Attestation) bool { return a.Position.Number >= number }
+	if !slices.ContainsFunc(slices.Concat(p.attested[mail.Inbox], p.repeated), covers) {
+		s.Errorf("message %d of stream %d was accepted, and has no receipt", number, plot)
+	}
+	lacking := slices.DeleteFunc(s.honest(mail.Inbox), func(n *node) bool {
+		return core.InboxHead(n.machine, p.stream).Number >= number
+	})
+	if len(lacking) > 1 {
+		s.Errorf("message %d of stream %d was accepted, and %d honest members lack it", number, plot, len(lacking))
 	}
 }
 
@@ -299,9 +325,9 @@ func TestWellSignedSchemesLeaveNothingStuck(t *testing.T) {
 				}
 			}
 			s.run(30 * time.Second)
-			for i, p := range s.plots {
-				if owed[i] > 0 && !slices.ContainsFunc(p.attested[mail.Inbox], func(a *mail.Attestation) bool { return a.Position.Number >= owed[i] }) {
-					t.Errorf("message %d of stream %d was accepted, and has no receipt", owed[i], i)
+			for i, number := range owed {
+				if number > 0 {
+					s.expectArrived(i, number)
 				}
 			}
 			for _, id := range s.honestCalls {
