@@ -51,6 +51,5 @@ By reading, an offer of over 4,096 streams that their sources have all forgotten
 - At 256 kbit/s TypeScript sent up to three times more slowly after 1d436b53. By reading, a salvage still has a fixed time for each page.
 - Two of 16,059 letters from six clients of one identity were falsely marked as late, before [WA57](bugs/WA57.md) was fixed. That run was not repeated.
 - **A suspected loss, yet to be repeated.** In one of six runs at 290e017c, disks filled during leaves and joins. All eight members then stayed unready for 200 s, and one accepted message without a receipt was missing from two complete drains. Nobody checked that the test had freed the disks.
-- With `min_seats = split_seats = 4`, a leave and then a power cut made two sections merge and split six times in 12 s (one run). By reading, the merged section lacks the notice of the leave.
 - Once, two parts of a file whose sender had no store and was closed stayed listed after a complete drain. That is [by design](files.md#who-keeps-an-unfinished-file), and in the limits: a reader cannot know that the rest will never come.
 - No independent test had hostile members on real processes.

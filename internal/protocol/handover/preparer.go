@@ -122,6 +122,8 @@ func (p *preparer) sendReady(a *asker) {
 		if exposable && len(ready.Recent) < peer.MaxRecent {
 			ready.Recent = append(ready.Recent, p.recovery.Counters.Incarnation())
 		}
+	} else {
+		p.roster.PassOnLeaves(to)
 	}
 	ready.Signature = p.env.Repeat(ready.Digest(p.env.Net, t.Ref.ID))
 	p.env.Promise(to, ready)

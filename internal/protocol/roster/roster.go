@@ -107,6 +107,14 @@ func (r *Roster) leaving(node quorum.PublicKey) bool {
 // Leaves returns the notices in their turn. The caller must not change them.
 func (r *Roster) Leaves() []peer.Leave { return r.leaves }
 
+// PassOnLeaves gives a leader the notices that a reserve has from its time as a member, before a merge. The merged
+// section could otherwise count the leavers, and split off a half that must merge again at once.
+func (r *Roster) PassOnLeaves(leader chain.Contact) {
+	for i := range r.leaves {
+		r.env.Send(leader, new(r.leaves[i]))
+	}
+}
+
 // Releasable reports whether some leaver could go without a merge.
 func (r *Roster) Releasable() bool { return len(r.leaves) > 0 && r.term.MayShrink() }
 
