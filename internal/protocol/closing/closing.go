@@ -184,7 +184,11 @@ func (c *Closing) sweep(t *term) {
 }
 
 // markDue has a box go at the next handover, if it is finished and that handover has room for it.
+// An outbox that was written late stays, so that its sender can fetch the receipts and send the rest.
 func (c *Closing) markDue(box mail.Box, name mail.Stream) {
+	if box == mail.Outbox && c.Ledger.Closure.Recent(c.Ledger.Get(box, name), c.Env.Now) {
+		return
+	}
 	if _, count := c.Ledger.Closure.DueBoxes(); count < maxPerKey {
 		c.Ledger.End(box, name, stream.Due)
 	}

@@ -42,12 +42,29 @@ func (w *lateSection) sendSaved(stream, message int) error {
 	return w.outcome(id)
 }
 
-// runShort has every member be short of room for four hours.
-func (w *lateSection) runShort() {
+// beginLate ranks the second stream anew by a clock, as a client does, and has its first message sent and acknowledged.
+func (w *lateSection) beginLate(clock time.Time) {
+	for i := range w.saved[1] {
+		w.saved[1][i].SetRank(w.Network, w.writer(0).secret, mail.RankAt(clock.Add(-mail.RankLeeway(w.Network)))|1)
+	}
+	w.must("the first message", w.sendSaved(1, 0))
+	first := &w.saved[1][0]
+	ack := mail.NewAck(w.Network, application("recipient", 3), first.Stream, first.Position(w.Network))
+	for _, n := range w.nodes {
+		w.call(n, call.Acknowledge{Acks: []mail.Ack{ack}})
+	}
+}
+
+// runShort has every member be short of room for some kinds of box, for four hours.
+func (w *lateSection) runShort(boxes ...mail.Box) {
+	short := new(peer.Short)
+	for _, box := range boxes {
+		short.Before[box] = mail.MaxEpoch
+	}
 	for range 16 {
 		for _, n := range w.nodes {
 			for _, from := range w.nodes {
-				w.tell(n, from.Key, &peer.Short{Before: [2]mail.Epoch{mail.MaxEpoch, mail.MaxEpoch}})
+				w.tell(n, from.Key, short)
 			}
 		}
 		w.run(lateHour / 4)
@@ -58,7 +75,7 @@ func (w *lateSection) runShort() {
 func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
 	t.Parallel()
 	w := newLateSection(t)
-	w.runShort()
+	w.runShort(mail.Outbox, mail.Inbox)
 	w.must("the message that had never left", w.sendSaved(1, 0))
 	for _, n := range w.nodes {
 		stop([]*node{n})
@@ -74,15 +91,44 @@ func TestAMessageThatNeverLeftIsTakenDaysLater(t *testing.T) {
 // A sender is interrupted between two saved messages of one stream, while its section is short of room.
 func TestTheRestOfAStreamIsTakenDaysLater(t *testing.T) {
 	t.Parallel()
-	for name, stream := range map[string]int{"BegunInTime": 0, "BegunLate": 1} {
+	t.Run("BegunInTime", func(t *testing.T) {
+		t.Parallel()
+		w := newLateSection(t)
+		w.runShort(mail.Outbox, mail.Inbox)
+		knownbug.Expect(t, "KN10", "may have closed it", w.sendSaved(0, 1))
+	})
+	for name, short := range map[string]mail.Box{"BegunLate": mail.Outbox, "BegunLateForAFullRecipient": mail.Inbox} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newLateSection(t)
-			if stream > 0 {
-				w.must("the first message", w.sendSaved(stream, 0))
+			w.beginLate(w.now)
+			w.run(28 * lateHour)
+			w.runShort(short)
+			w.must("the first message's receipt", w.sendSaved(1, 0))
+			w.must("the second message", w.sendSaved(1, 1))
+		})
+	}
+}
+
+func TestALateStreamIsClosedInTheEnd(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		short       mail.Box
+		ahead, idle time.Duration
+	}{
+		"AtTheSource":          {short: mail.Outbox, idle: 49 * lateHour},
+		"ForTheDestination":    {short: mail.Inbox, idle: 49 * lateHour},
+		"FromAClockYearsAhead": {short: mail.Outbox, ahead: 20_000 * lateHour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newLateSection(t)
+			w.beginLate(w.now.Add(c.ahead))
+			w.run(c.idle)
+			w.runShort(c.short)
+			if err := w.sendSaved(1, 0); !errors.Is(err, mail.ErrClosed) {
+				t.Errorf("the stream's message gets: %v", err)
 			}
-			w.runShort()
-			knownbug.Expect(t, "KN10", "may have closed it", w.sendSaved(stream, 1))
 		})
 	}
 }

@@ -24,7 +24,7 @@ type finished [2]map[mail.Epoch]int64
 
 func (a *Accounts) countFinished(e *stream.Entry, sign int) {
 	if e.Finished() {
-		add(a.finished[e.Box], e.Stream.Epoch(), int64(sign)*(e.Overhead()-e.HashBytes()))
+		add(a.finished[e.Box], a.ledger.Closure.Date(e), int64(sign)*(e.Overhead()-e.HashBytes()))
 	}
 	if e.Ends > stream.Due {
 		a.ending += sign

@@ -86,6 +86,35 @@ func TestStreamsAreClosedOnlyAsFarAsOverAThirdWant(t *testing.T) {
 	}
 }
 
+// Streams that were written late cannot be closed yet, so a shortage must reach past them to those that can.
+func TestStreamsThatWereWrittenLateDoNotHideAShortage(t *testing.T) {
+	net := chaintest.New(chaintest.Config{}).Network
+	const late, timely, now mail.Epoch = 1, 10, 100
+	for _, box := range []mail.Box{mail.Outbox, mail.Inbox} {
+		a := space.Open(stream.Open(net, kv.NewMemory()), space.Limits{Disk: 16 * part, Mailbox: mailbox})
+		finish := func(dated, written mail.Epoch) {
+			at, rank := mail.Position{Number: 1}, mail.RankAt(written.Start(net))
+			e := &stream.Entry{Summary: stream.Summary{Box: box, Stream: *from(1), Head: at, Released: at}}
+			e.Stream.Nonce = mail.Dated(e.Stream.Nonce, dated)
+			if box == mail.Outbox {
+				e.Top.Rank = rank
+			} else {
+				e.Rivals = []mail.Header{{Rank: rank}}
+			}
+			a.Changed(new(stream.Entry), e)
+		}
+		for range 100 {
+			finish(late, now)
+		}
+		for a.Shortage(box) == 0 {
+			finish(timely, timely+mail.WritableEpochs-1)
+		}
+		if before := a.Shortage(box); before != timely+1 {
+			t.Errorf("boxes of kind %v are to go before epoch %d, want %d", box, before, timely+1)
+		}
+	}
+}
+
 func TestOnlyAFreshAnswerHasMailRefused(t *testing.T) {
 	o, now, section := space.NewOutlook(), time.Unix(1000, 0), address.Prefix{}
 	run := slices.Repeat([]mail.Message{{Stream: *from(1)}}, 3)

@@ -80,6 +80,24 @@ func (s *Summary) Finished() bool {
 	return settled && s.Stream.Epoch() > 0 && !s.Empty()
 }
 
+// Date returns the epoch by which a finished box ages. That is its stream's, unless a message has left after the stream
+// ceased to be writable. Its client has then ranked it anew, and that rank counts as the last writable epoch.
+func (c *Closure) Date(e *Entry) mail.Epoch {
+	rank := e.Top.Rank
+	if e.Box == mail.Inbox && len(e.Rivals) > 0 {
+		rank = e.Rivals[0].Rank
+	}
+	written := mail.EpochAt(c.net, time.UnixMilli(int64(rank/mail.RankStep)))
+	return max(e.Stream.Epoch(), written-min(written, mail.WritableEpochs-1))
+}
+
+// Recent reports whether a box was written within KeptEpochs. A rank from a clock that is days ahead says nothing of
+// that, and must not keep its box for years.
+func (c *Closure) Recent(e *Entry, now time.Time) bool {
+	date := c.Date(e)
+	return mail.OldestKept(c.net, now) <= date && date <= mail.EpochAt(c.net, now)+mail.KeptEpochs
+}
+
 // Closure is what a ledger knows of boxes that have gone, or are about to.
 type Closure struct {
 	net   *chain.Network
