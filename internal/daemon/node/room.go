@@ -12,20 +12,19 @@ import (
 // Each look wakes the process three times. While the disk is full, mail waits for the next.
 const lookEvery, fullLookEvery = 10 * time.Second, 2 * time.Second
 
-// watchDisk tells the protocol at each look that the disk is full, and once that it no longer is.
+// watchDisk tells the protocol at each look how much room the disk has.
 func watchDisk(reserve *store.Reserve, log *slog.Logger, tell func(core.Input)) (stop func()) {
 	full := false
 	look := func() {
-		was, spent := full, false
-		switch full, spent = reserve.Look(); {
+		was := full
+		spare, spent := reserve.Look()
+		switch full = spare == 0; {
 		case full && !was:
 			log.Error("the disk is full, so this node takes no new mail until there is room; it still serves readers")
 		case was && !full:
 			log.Info("the disk has room for new mail again")
-		case !full:
-			return
 		}
-		tell(core.Disk{Full: full, Spent: spent})
+		tell(core.Disk{Full: full, Spent: spent, Spare: spare})
 	}
 	look()
 	stopping, stopped := make(chan struct{}), make(chan struct{})

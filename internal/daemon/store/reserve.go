@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -82,13 +83,18 @@ func (r *Reserve) wrote(bytes int) {
 	}
 }
 
-// Look takes back what it can of the reserve. It reports whether the disk is too full for new mail, and whether some of the reserve is spent too.
-func (r *Reserve) Look() (full, spent bool) {
+// Look takes back what it can of the reserve. It returns how many bytes the disk takes before it is too full for new
+// mail, which is zero for a full one, and whether some of the reserve is spent too.
+func (r *Reserve) Look() (spare int64, spent bool) {
 	if !r.refill() {
-		return true, true
+		return 0, true
 	}
 	usage, err := r.fs.GetDiskUsage(r.dir)
-	return err == nil && usage.AvailBytes < min(max(usage.TotalBytes/8, leastFree), mostFree), false
+	if err != nil {
+		return math.MaxInt64, false
+	}
+	margin := min(max(usage.TotalBytes/8, leastFree), mostFree)
+	return int64(min(max(usage.AvailBytes, margin)-margin, math.MaxInt64)), false
 }
 
 // refill reports whether the reserve is whole. A file system that cannot set room aside has none, and its writes only wait.

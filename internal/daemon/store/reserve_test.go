@@ -114,8 +114,8 @@ func openWithReserve(ctx context.Context, t *testing.T, d *smallFS) (*Store, *Re
 }
 
 func (r *Reserve) full() bool {
-	full, _ := r.Look()
-	return full
+	spare, _ := r.Look()
+	return spare == 0
 }
 
 func letter(i int) []byte { return fmt.Appendf([]byte{kv.Bodies}, "%05d", i) }

@@ -163,7 +163,9 @@ func (n *node) Step(now time.Time, in Input) {
 		n.applicant.Resolved = in.IPv4
 		n.directory.Changed()
 	case Disk:
-		n.path.member.Space.DiskFull, n.path.member.Space.DiskSpent = in.Full, in.Spent
+		accounts := n.path.member.Space
+		accounts.DiskFull, accounts.DiskSpent, accounts.DiskSpare = in.Full, in.Spent, in.Spare
+		n.path.outbox.BoundRetained()
 	case Synced:
 		n.env.Gauge.Synced(n.env.Now, in.Took)
 	case Utilized:

@@ -71,6 +71,8 @@ type Moved struct {
 type Disk struct {
 	Full  bool // the node is to bring in no new mail
 	Spent bool // nor is it to store what its fellows have brought in
+	// Spare is how many more bytes make the disk Full. Zero sets no bound.
+	Spare int64
 }
 
 // Synced says how long a sync took. Only those over load.QuickSync matter. It is no reason to start one.

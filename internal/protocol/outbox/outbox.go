@@ -114,7 +114,7 @@ func (o *Outbox) Changed() {
 		o.calls.refuseAll(d, o.Serves(d.slot), func(*send) bool { return true })
 	}
 	o.limits.mayAdmit = true
-	o.boundRetained()
+	o.BoundRetained()
 }
 
 // Lost goes on without a peer whose connection has broken, so that a crash costs no timeout.
@@ -138,7 +138,7 @@ func (o *Outbox) Flush() {
 
 // Shed forgets what has waited too long to matter.
 func (o *Outbox) Shed() {
-	o.boundRetained()
+	o.BoundRetained()
 	o.Receipts.shed()
 	o.limits.breaker.shed(o.Env.Now)
 	o.dispatcher.shed()

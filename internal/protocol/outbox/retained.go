@@ -7,7 +7,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-func (o *Outbox) boundRetained() {
+// BoundRetained holds the copies of delivered mail to the room and the age that they may have now.
+func (o *Outbox) BoundRetained() {
 	o.Ledger.Retained.Bound(o.Env.Now, o.Atlas.Own().Prefix, o.Space.Retained(), o.RetainedFor())
 }
 

@@ -74,6 +74,7 @@ type Accounts struct {
 	// DiskFull says that the disk itself has no room, whoever has filled it. Then no part has any.
 	// Until DiskSpent there is still some for what the node's fellows have taken in.
 	DiskFull, DiskSpent bool
+	DiskSpare           int64 // how many more bytes make the disk full, or zero if that is not known
 	Shortages           Shortages
 
 	limits Limits
