@@ -10,8 +10,8 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
-func retainedBytes(n *node) (size int64) {
-	prefix := kv.Key(kv.Retained)
+func tableBytes(n *node, table byte) (size int64) {
+	prefix := kv.Key(table)
 	n.store.Scan(prefix, kv.Beyond(prefix), func(key, value []byte) bool {
 		size += int64(len(key) + len(value))
 		return true
@@ -30,7 +30,7 @@ func TestCopiesOfDeliveredMailNeverFillTheSourcesDisks(t *testing.T) {
 			sources, s := w.nodes[:seats], w.writer(0)
 			for sent := int64(0); sent < 2*room; sent += letters * size {
 				for _, n := range sources {
-					spare := max(room-retainedBytes(n), 0)
+					spare := max(room-tableBytes(n, kv.Retained), 0)
 					w.turn(n, core.Disk{Full: spare == 0, Spare: spare})
 				}
 				id := w.call(sources[0], call.Send{Messages: s.write(letters, size)})
@@ -38,7 +38,7 @@ func TestCopiesOfDeliveredMailNeverFillTheSourcesDisks(t *testing.T) {
 				w.must("the letters", w.outcome(id))
 			}
 			for _, n := range sources {
-				if kept := retainedBytes(n); kept < room/10 {
+				if kept := tableBytes(n, kv.Retained); kept < room/10 {
 					t.Errorf("%s keeps only %d bytes for a restored section", n.Endpoint, kept)
 				}
 			}

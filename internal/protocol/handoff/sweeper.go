@@ -25,6 +25,8 @@ const (
 	sweepDeferral = 5 * sweepEvery
 	// sweepFullEvery takes their place while the disk is full.
 	sweepFullEvery = 10 * time.Second
+	// worthRenewal is how much released mail in the key's root makes a full member want a new key.
+	worthRenewal = 1 << 20
 )
 
 // Sweeper deletes, in batches, the streams of other sections and old versions of this section's state.
@@ -126,5 +128,8 @@ func (s *Sweeper) sweep() bool {
 	}
 	s.due, s.cursor = s.env.Now.Add(s.env.Jitter(sweepEvery)), s.repair.Sweep(keep, s.cursor)
 	s.swept = s.env.Now
+	if s.cursor == nil {
+		s.term.RootTakesRoom = s.repair.States.DiskFull() && s.ledger.Versions.Pins(s.term.Root, worthRenewal)
+	}
 	return s.cursor == nil
 }

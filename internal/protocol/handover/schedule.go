@@ -32,8 +32,9 @@ const (
 	needNone need = iota
 	// needShared is for changes that may wait to share a handover: joins, and one eviction.
 	needShared
-	// needSoon is for a leaver, whose process will not wait long, for a recovering member, and for as many joins as one
-	// link admits. A stranger can arrange all that, so they still leave a new key in peace for some seconds.
+	// needSoon is for a leaver, whose process will not wait long, for a recovering member, for a full disk that the
+	// key's root keeps full, and for as many joins as one link admits. A stranger can arrange all that, so they still
+	// leave a new key in peace for some seconds.
 	needSoon
 	// needNow is for a split, a second eviction, and any change to a section that is under strength.
 	needNow
@@ -122,7 +123,7 @@ func (s *Schedule) assess() need {
 		silent, lost = nil, 0
 		wish, wished = r.WishWithout(nil)
 	}
-	switch awaited := r.Releasable() || s.renewals.Wanted(); {
+	switch awaited := r.Releasable() || s.renewals.Wanted() || t.RootTakesRoom; {
 	case wish != chain.Change && wish != chain.Split:
 		return needMerge
 	case !wished && !awaited && joins+len(silent) == 0:

@@ -166,6 +166,11 @@ func keptKey(slot Slot, kind byte, at mail.Position) []byte {
 	return kv.Key(kv.Kept, slot[:], []byte{kind}, binary.BigEndian.AppendUint64(nil, at.Number), at.Hash[:])
 }
 
+func parseKept(key []byte) (slot Slot, kind byte, at mail.Position) {
+	slot, rest := Slot(key[1:]), key[1+len(Slot{}):]
+	return slot, rest[0], mail.Position{Number: binary.BigEndian.Uint64(rest[1:]), Hash: quorum.Hash(rest[9:])}
+}
+
 // SweptEnough reports whether a sweep that has reached a cursor may end there. All that is left is to read every node,
 // which is worth it only once more have been written than the ledger has boxes.
 func (v *Versions) SweptEnough(cursor []byte) bool {
@@ -202,8 +207,7 @@ func (v *Versions) Sweep(keep []quorum.Hash, cursor []byte) (next []byte) {
 
 // sweep deletes what a key of kv.Kept stands for, unless that may be a body of one of some trees.
 func (v *Versions) sweep(keep []quorum.Hash, kept []byte) {
-	slot, rest := Slot(kept[1:]), kept[1+len(Slot{}):]
-	kind, at := rest[0], mail.Position{Number: binary.BigEndian.Uint64(rest[1:]), Hash: quorum.Hash(rest[9:])}
+	slot, kind, at := parseKept(kept)
 	named := func() bool {
 		return slices.ContainsFunc(keep, func(root quorum.Hash) bool { return v.names(root, slot, at.Number) })
 	}

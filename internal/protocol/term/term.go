@@ -76,6 +76,9 @@ type Term struct {
 	Decided   *chain.Statement
 	Link      *chain.Link
 
+	// Package handoff writes this. The disk is full, and has released mail that only a new key's root would let go.
+	RootTakesRoom bool
+
 	stirred bool
 }
 
