@@ -28,5 +28,5 @@ The deadline is gone again, since a large store would never finish within it.
 
 **Cost.** A peer that copies from a full member may have to ask for its tree again, if mail is read meanwhile.
 
-**What remains.** By reading: mail that was unread at the last handover is in the key's root, so it keeps its room until the next key.
+**What remains.** By reading: mail that was unread at the last handover is in the key's root, so it keeps its room until the next key. That is [HG108](HG108.md).
 While the leader's disk was full, a file went on at about one part in 3 s, even when the other three had room, which is [HG73](HG73.md). Two of five runs of the script were still filling the disks after minutes for that reason, so it now ends such a send and goes on to the reading.
