@@ -50,6 +50,8 @@ By reading, an offer of over 4,096 streams that their sources have all forgotten
 - `network stamps` turns from 7 to 0 when an overlap ends with no log closed. That was left, by reading: no log can be closed from then on, so the old anchors may go. It does not say that their last stamps have ended. That `revise` took a stale file was [WA68](bugs/WA68.md). It did refuse a negative overlap.
 - At 256 kbit/s TypeScript sent up to three times more slowly after 1d436b53. By reading, a salvage still has a fixed time for each page.
 - Two of 16,059 letters from six clients of one identity were falsely marked as late, before [WA57](bugs/WA57.md) was fixed. That run was not repeated.
-- **A suspected loss, yet to be repeated.** In one of six runs at 290e017c, disks filled during leaves and joins. All eight members then stayed unready for 200 s, and one accepted message without a receipt was missing from two complete drains. Nobody checked that the test had freed the disks.
+- **A suspected loss that did not repeat.** In one of six runs at 290e017c, disks filled during leaves and joins. All eight members then stayed unready for 200 s, and one accepted message without a receipt was missing from two complete drains. Nobody checked that the test had freed the disks, and its script is gone.
+  A new one had eight founders on disks of 130 MiB, four joins, four leaves and kills, while fillers took all the room on some or all disks. In ten runs, six before the fixes named here and four after, the members were ready within 9 s of the senders' end, and all 3,600 or so accepted messages arrived. Only ten of those had no receipt when their `send` ended.
+  With the fillers left in place, the members stayed unready, as reported. Accepted mail may then wait, and a complete drain covers only mail with receipts. [HG108](bugs/HG108.md) keeps all members full without any filler, after a leave. Which of the two the first run met is not known.
 - Once, two parts of a file whose sender had no store and was closed stayed listed after a complete drain. That is [by design](files.md#who-keeps-an-unfinished-file), and in the limits: a reader cannot know that the rest will never come.
 - No independent test had hostile members on real processes.

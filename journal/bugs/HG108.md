@@ -4,7 +4,7 @@ State: fixed. [HG5](HG5.md) had admitted it, by reading.
 
 **Found by.** An attempt to repeat [a suspected loss](../review-of-fixes.md), on real processes.
 
-**How it showed.** Files of 2 MiB filled five disks of 130 MiB. One member left, and the recipient then read all that had arrived. 80 s later the other four still said that they had no room. Without the leave they had room after 20 s.
+**How it showed.** Files of 2 MiB filled five disks of 130 MiB. One member left, and the recipient then read all that had arrived. 80 s later the other four still said that they had no room. Without the leave they had room after 20 s. Release 626e01b6 stays full too.
 
 **Cause.** The root of a key names all mail that was unread at its handover, and a member keeps that root whole for as long as the key serves. Nothing asked for the next key, which is due after an hour.
 
