@@ -22,37 +22,75 @@ type Headcount struct {
 	Up      int `json:"up"`
 	Members int `json:"members"`
 	Needed  int `json:"needed"`
+	// Stalled are those of Up that say that they hear no quorum that signs.
+	Stalled int `json:"stalled,omitempty"`
 }
 
-// Short reports whether members are down, and too many for a quorum.
+// Short reports whether members are down or stalled, and too many for a quorum.
 func (h Headcount) Short() bool { return h.count().Short() }
 
 func (h Headcount) String() string { return h.count().String() }
 
 func (h Headcount) count() call.Headcount {
-	return call.Headcount{Up: h.Up, Members: h.Members, Needed: h.Needed}
+	return call.Headcount{Up: h.Up, Members: h.Members, Needed: h.Needed, Recovering: h.Stalled}
 }
 
 // Headcount pings every member of the section that holds an address. A member that offers no API counts as up.
+// If a quorum is up, Headcount also asks whether the members hear each other.
 func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, error) {
-	_, census, err := c.census(ctx, a)
-	if err != nil {
-		return Headcount{}, err
+	count, up, err := c.pingSection(ctx, a)
+	if err != nil || count.Short() {
+		return count, err
 	}
-	pinging, cancel := context.WithTimeout(ctx, countTime)
+	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
+	// A status is large, so all are asked only if the quickest member is stalled.
+	if len(up) > 0 && countStalled(ctx, up[:1]) > 0 {
+		count.Stalled = 1 + countStalled(ctx, up[1:])
+	}
+	return count, nil
+}
+
+func countStalled(ctx context.Context, members []remote.Node) int {
 	var group sync.WaitGroup
-	var down atomic.Int32
-	for _, node := range census.Members {
+	var stalled atomic.Int32
+	for _, member := range members {
 		group.Go(func() {
-			if _, err := c.driver.reach(a, node.Contact).Ping(pinging); err != nil && node.API != "" {
-				down.Add(1)
+			if status, err := member.Status(ctx); err == nil && status.Headcount().Short() {
+				stalled.Add(1)
 			}
 		})
 	}
 	group.Wait()
-	members := len(census.Members)
-	return Headcount{Up: members - int(down.Load()), Members: members, Needed: census.Roster().Quorum()}, context.Cause(ctx)
+	return int(stalled.Load())
+}
+
+// pingSection also returns the members that have answered, the quickest first.
+func (c *Client) pingSection(ctx context.Context, a address.Address) (count Headcount, up []remote.Node, err error) {
+	_, census, err := c.census(ctx, a)
+	if err != nil {
+		return Headcount{}, nil, err
+	}
+	pinging, cancel := context.WithTimeout(ctx, countTime)
+	defer cancel()
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	count = Headcount{Up: len(census.Members), Members: len(census.Members), Needed: census.Roster().Quorum()}
+	for _, node := range census.Members {
+		group.Go(func() {
+			member := c.driver.reach(a, node.Contact)
+			_, err := member.Ping(pinging)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				up = append(up, member)
+			} else if node.API != "" {
+				count.Up--
+			}
+		})
+	}
+	group.Wait()
+	return count, up, context.Cause(ctx)
 }
 
 // census returns the key and the verified members of the section that holds an address, each where it has moved to.
@@ -95,7 +133,7 @@ func (c *Client) Diagnose(ctx context.Context, to address.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*countTime)
 	defer cancel()
 	for i, a := range []address.Address{c.Identity().Address(), to} {
-		if count, err := c.Headcount(ctx, a); err == nil && count.Short() {
+		if count, _, err := c.pingSection(ctx, a); err == nil && count.Short() {
 			return fmt.Errorf("the %s section has no quorum: %v", []string{"sender's", "recipient's"}[i], count)
 		}
 	}

@@ -41,8 +41,6 @@ By reading, an offer of over 4,096 streams that their sources have all forgotten
 
 ## Leads
 
-- A gateway's `/readyz` stayed 200 while its section's members answered it but were cut off from each other. With a token of `--others` it is 200 while the key log's section is down.
-- While the section is down, `GET /v1/messages/KEY?wait=0` for an unknown key had no answer in 120 s, and `…/reply?wait=0` took 30 s.
 - On a slow line with a queue of 3 s, a lone `recv` took 319 s for 1.5 MB. That was before the fix of [HG93](bugs/HG93.md).
 - A sole anchor that has died must be started from its keys before its overlap ends, or its unsealed stamps are lost. Starting it then does save them, in the model. No successor can close its log for it.
 - With 2,000 streams to a section that was down for 80 s, TypeScript reported only 236 of about 4,000 letters as accepted. That is one run, with no control.

@@ -34,8 +34,8 @@ func (j *journal) confirmation(r *record) (f *mail.Confirmation, err error) {
 }
 
 // deliveredRecord returns the record of the key in a request's path, if its message has been delivered.
-func (g *Gateway) deliveredRecord(r *http.Request) (*record, error) {
-	kept, err := g.recordIn(r)
+func (g *Gateway) deliveredRecord(ctx context.Context, r *http.Request) (*record, error) {
+	kept, err := g.recordIn(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,9 @@ func (g *Gateway) aboutAnswer(serve func(ctx, patience context.Context, w http.R
 			return err
 		}
 		defer cancel()
-		kept, err := g.deliveredRecord(r)
+		looking, done := g.whileLogReadable(r.Context(), ctx)
+		kept, err := g.deliveredRecord(looking, r)
+		done()
 		if err != nil {
 			return err
 		}

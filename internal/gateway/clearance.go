@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 )
@@ -10,6 +11,9 @@ import (
 // The client saves each message and holds it, and the gateway lets it go once the log has granted it its key. So
 // whatever has left is in the log, however old the disk or the memory that the gateway goes on from. Receipts and
 // deletions follow, so that such a copy can also say what became of a key.
+
+// deletionWait is how long a reading of the log may hold up the answer for a delivered key.
+const deletionWait = 5 * time.Second
 
 // ahead adds to some chores what only the journal knows of the identity's entries in the log, as after a kill.
 func (g *Gateway) ahead(entries []entry, c *chores) error {
@@ -112,6 +116,32 @@ func (g *Gateway) current(key string) (*record, error) {
 // isUnused reports whether a post may send a message under a key, given what current has returned for it.
 func isUnused(r *record, err error) bool {
 	return errors.Is(err, errNoSuchKey) || err == nil && r.State == refused
+}
+
+// learnOfDeletions waits for a reading of the log if a key is delivered, since another copy may have deleted the key.
+// A gateway that is cut off must still give its receipts. So once a reading is overdue, nobody waits until it has ended.
+func (g *Gateway) learnOfDeletions(ctx context.Context, key string) {
+	_, stage := g.inLog(key)
+	if stage != arrived || g.overdue.Load() > 0 {
+		return
+	}
+	over := make(chan struct{})
+	go func() {
+		late := time.AfterFunc(deletionWait, func() {
+			g.overdue.Add(1)
+			close(over)
+		})
+		_ = g.reread(g.open) // it fails only as the gateway ends
+		if late.Stop() {
+			close(over)
+		} else {
+			g.overdue.Add(-1)
+		}
+	}()
+	select {
+	case <-over:
+	case <-ctx.Done():
+	}
 }
 
 // lookUp is like current. If another copy may have made that untrue, it first waits for a reading of the log.

@@ -17,7 +17,7 @@ const (
 // probes are the calls that need no token, since a load balancer has none.
 var probes = []string{"GET /livez", "GET /readyz"}
 
-// readiness is the last check's answer.
+// readiness is the last answer of checkSection.
 type readiness struct {
 	mu      sync.Mutex
 	checked time.Time
@@ -30,22 +30,11 @@ func serveLive(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) error {
-	if err := g.recentReadiness(); err != nil {
+	if err := g.checkReady(); err != nil {
 		return problem{err, http.StatusServiceUnavailable}
 	}
 	reply(w, http.StatusOK, map[string]bool{"ready": true})
 	return nil
-}
-
-func (g *Gateway) recentReadiness() error {
-	last := &g.readiness
-	last.mu.Lock()
-	defer last.mu.Unlock()
-	if time.Since(last.checked) > readyFor {
-		last.err = g.checkReady()
-		last.checked = time.Now()
-	}
-	return last.err
 }
 
 // checkReady says why no new message could leave now, whoever its recipient.
@@ -53,9 +42,36 @@ func (g *Gateway) checkReady() error {
 	if g.keyLog.isFull() {
 		return errLogFull
 	}
+	if err := g.checkLogReadable(); err != nil || !g.config.sharesLog() {
+		return err
+	}
+	return g.checkSection()
+}
+
+// checkLogReadable says why no reading of the key log could end now.
+func (g *Gateway) checkLogReadable() error {
 	if why := g.keyLog.unreadable.Load(); why != nil {
 		return *why
 	}
+	if g.config.sharesLog() {
+		return g.config.host.checkSection()
+	}
+	return g.checkSection()
+}
+
+// checkSection says why the identity's section does not serve.
+func (g *Gateway) checkSection() error {
+	last := &g.readiness
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if time.Since(last.checked) > readyFor {
+		last.err = g.countSection()
+		last.checked = time.Now()
+	}
+	return last.err
+}
+
+func (g *Gateway) countSection() error {
 	ctx, cancel := context.WithTimeout(g.keeping, readyTime)
 	defer cancel()
 	switch count, err := g.client.Headcount(ctx, g.Identity().Address()); {
@@ -65,4 +81,21 @@ func (g *Gateway) checkReady() error {
 		return fmt.Errorf("the gateway's section has no quorum: %v", count)
 	}
 	return nil
+}
+
+// whileLogReadable returns a context for a look-up. Once patience has ended, the context ends with a 503 if the key log
+// cannot be read. A reading that is only slow is waited for.
+func (g *Gateway) whileLogReadable(ctx, patience context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(patience, func() {
+		for pause(ctx, readyTime) == nil {
+			if err := g.checkLogReadable(); err != nil {
+				cancel(problem{fmt.Errorf("the key cannot be looked up: %w", err), http.StatusServiceUnavailable})
+			}
+		}
+	})
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }

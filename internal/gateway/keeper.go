@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternet/lanternet/client"
 )
@@ -20,6 +21,7 @@ type keeper struct {
 	chores  *choreList
 	keeping context.Context // ends with keepKeys
 	stop    context.CancelCauseFunc
+	overdue atomic.Int32 // counts the waits for a reading that have outlasted deletionWait, and still go on
 }
 
 func newKeeper(log *slog.Logger) *keeper {

@@ -30,11 +30,11 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Whether a quorum of the gateway's section answers, and its log has room for keys.
+      summary: Whether the sections of the identity and of its key log have quorums, and that log can be read and has room.
       security: []
       responses:
-        "200": {description: Both hold.}
-        "503": {$ref: "#/components/responses/Error", description: One does not.}
+        "200": {description: All of that holds.}
+        "503": {$ref: "#/components/responses/Error", description: Some does not.}
   /metrics:
     get:
       operationId: metrics
@@ -144,6 +144,7 @@ paths:
         "410": {$ref: "#/components/responses/Unknown"}
         "422": {$ref: "#/components/responses/Error", description: "The gateway was restored, and has since found that the key had been used for other content."}
         "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Error", description: The key log cannot be read. Ask again.}
     delete:
       operationId: forget
       summary: Forget a message and its receipt. Its key is then spent, unless it was refused. It waits until the network has that.
@@ -176,7 +177,7 @@ paths:
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: The message is not delivered.}
         "410": {$ref: "#/components/responses/Error", description: "The reply had over 64,000 bytes, and has been acknowledged."}
-        "503": {$ref: "#/components/responses/Error", description: The mailbox cannot be read to its end.}
+        "503": {$ref: "#/components/responses/Error", description: "The key log cannot be read, or the mailbox not to its end, which can take 30 s to find."}
   /v1/messages/{key}/confirmation:
     parameters:
       - $ref: "#/components/parameters/key"
@@ -199,7 +200,7 @@ paths:
         "204": {description: It has not come yet. Ask again.}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or did not ask for one."}
-        "503": {$ref: "#/components/responses/Error", description: The mailbox cannot be read to its end.}
+        "503": {$ref: "#/components/responses/Error", description: "The key log cannot be read, or the mailbox not to its end, which can take 30 s to find."}
   /v1/mail:
     get:
       operationId: mail

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/daemon/node"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -208,9 +207,7 @@ func eitherGatewayAnswersForAKey(l *live) {
 	b.answers(http.StatusOK, http.MethodGet, "tock", bob)
 	a.answers(http.StatusNoContent, http.MethodDelete, "tick", bob)
 	b.answers(http.StatusNoContent, http.MethodDelete, "tock", bob)
-	status, _ := a.ask(http.MethodGet, "/v1/messages/tock", "", "")
-	stale := knownbug.If(status != http.StatusNotFound, "a key that the other copy has deleted gives %d", status)
-	knownbug.Expect(l, "WA56", "gives 200", stale)
+	a.answers(http.StatusNotFound, http.MethodGet, "tock", bob)
 	b.answers(http.StatusOK, http.MethodPost, "next", bob)
 	a.answers(http.StatusOK, http.MethodGet, "next", bob)
 	for _, key := range []string{"tick", "tock"} { // both have read the log since

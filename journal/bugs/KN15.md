@@ -15,7 +15,7 @@ State: open.
 | 810d8d26 | The test of an upgrade stops all nodes, and no longer checks that nothing is rejected. | Restored. Nodes upgrade one by one within a wire format, then together to the next, and none may reject anything. Mixed formats [no longer talk](../upgrades.md). |
 | 08a82eca | In the simulator, a new stream must follow only the mail that was accepted before its client started. | Restored, after the fix of [KN6](KN6.md). |
 | 6a212592 | The expected failure of [SD2](SD2.md) became an ordinary check, with no fix. | It has one again, by a script. |
-| 5563442d | One test of the gateway retries a 429 without bound, and another waits until both copies have read the log. | Both demands are back, and are expected failures: [HG65](HG65.md) and [WA56](WA56.md). The retries end after a minute. |
+| 5563442d | One test of the gateway retries a 429 without bound, and another waits until both copies have read the log. | Both demands are back: see [HG65](HG65.md) and [WA56](WA56.md). The retries end after a minute. |
 | d13baa0c, 233d6d5f | A limit on traffic to dark sections leaves straight offers out. Members have 25 s to offer mail there, in place of 15. | The 15 s are an expected failure. |
 | d52a9dd9, 53a206fe, 3be1acaa, f3742a13 | Six bounds on cost followed the product, and four tests of the backoff went. | They stay, with the costs below. The backoff itself went. [K45](K45.md) has like ones. |
 | f394e996, 25bb5dfd, 426936eb, 09533c09 | Four small bounds on cost were raised. | They stay, with the costs below. |

@@ -1,4 +1,4 @@
-# WA56. A gateway gives the receipt of a key that another copy has deleted
+# WA56. A gateway that is cut off gives the receipt of a key that another copy has deleted
 
 State: open.
 
@@ -6,9 +6,14 @@ State: open.
 
 **How it showed.** Of two gateways with one identity, one answered a DELETE with 204. The other then answered a GET of that key with 200 and its receipt, where 404 is due. The receipt is true, and nothing is sent twice.
 
-**Cause.** A gateway answers for a delivered key from its own state. It learns of the deletion only at its next reading of the key log.
+**Cause.** A gateway answered for a delivered key from its own state. It learned of the deletion only at its next reading of the key log.
 
-**Fix.** None is kept. Reading the log before every answer for a delivered key, in `lookUp`, cures it, and 24 other tests of real gateways passed with that.
-But by reading, a gateway that is cut off would then give no receipt or receipt file at all, though it may hold the only copy. That is worse than the bug. A bounded wait for the reading has not been tried.
+**Fix.** In part. Every GET and POST about a delivered key first waits for a reading of the log, which cures the case above. The wait ends after 5 s, and nobody waits again until that reading has ended.
+A DELETE does not wait, so it may answer 204 for a key that is deleted already.
 
-**Test.** `TestApplications/either_gateway_answers_for_a_key` has an expected failure.
+What is left is a gateway whose reading takes longer. It sees the same whether or not another copy has deleted the key, so it must answer both cases alike. Waiting without a bound cured that too, and 24 other tests of real gateways passed with it.
+But a gateway that is cut off would then give no receipt or receipt file at all, though it may hold the only copy. That is worse than the bug.
+
+**Test.** `TestApplications/either_gateway_answers_for_a_key` demands the 404 of real gateways, and `TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted` of each call. `TestAGatewayThatIsCutOffKnowsOfDeletions` has an expected failure.
+
+**Cost.** Such a call takes a round trip to a quorum, and waits behind a write of the log. Calls at once, and a batch's keys, share a reading. The first calls of an outage take 5 s.

@@ -57,6 +57,7 @@ var scripts = []script{
 	fixed("KN9"),
 	fixed("LO51"),
 	fixed("HG33"),
+	fixed("WA65"),
 	fixed("HG1"),
 	fixed("HG11"),
 	fixed("HG40"),

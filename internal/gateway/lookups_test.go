@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
+)
+
+// callsAboutA are all the calls that can give the receipt of the key "a", and what each says once that is deleted.
+var callsAboutA = []struct{ method, path, body, deleted string }{
+	{"GET", "/v1/messages/a?wait=0", "", "404"},
+	{"GET", "/v1/messages/a/receipt", "", "404"},
+	{"GET", "/v1/messages/a/reply?wait=0", "", "404"},
+	{"GET", "/v1/messages/a/confirmation?wait=0", "", "404"},
+	{"POST", "/v1/messages?wait=0&to=" + bob.String(), "hello", "422"},
+	{"POST", "/v1/batches?wait=0", `[{"key": "a", "text": "hello", "to": "` + bob.String() + `"}]`, `"status":422`},
+}
+
+func TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted(t *testing.T) {
+	for _, c := range callsAboutA {
+		g := open(t, offline(t))
+		g.hear(receiptOfA)
+		g.reread = func(context.Context) error { g.hear(deletedA); return nil }
+		var headers []string
+		if c.body == "hello" {
+			headers = []string{"Idempotency-Key", "a"}
+		}
+		got := g.call(c.method, "http://localhost"+c.path, c.body, headers...)
+		if answer := got.Result().Status + got.Body.String(); !strings.Contains(answer, c.deleted) {
+			t.Errorf("%s %s gives %s", c.method, c.path, answer)
+		}
+	}
+}
+
+// Another copy has deleted the key, and no reading ends until the gateway is let through.
+func TestAGatewayThatIsCutOffKnowsOfDeletions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a reading")
+	}
+	t.Parallel()
+	g, through := open(t, offline(t)), make(chan struct{})
+	g.hear(receiptOfA)
+	var readings atomic.Int32
+	g.reread = func(context.Context) error {
+		readings.Add(1)
+		<-through
+		g.hear(deletedA)
+		return nil
+	}
+	status := g.call("GET", "http://localhost/v1/messages/a?wait=0", "").Code
+	knownbug.Expect(t, "WA56", "gives 200", knownbug.If(status != http.StatusNotFound, "the key gives %d", status))
+	g.expect(t, status, "GET")
+	if count := readings.Load(); count != 1 {
+		t.Errorf("%d calls have waited for a reading", count)
+	}
+	close(through)
+	for g.overdue.Load() > 0 {
+		check(t, pause(t.Context(), firstPause))
+	}
+	g.expect(t, http.StatusNotFound, "GET")
+}
+
+func TestAGetThatIsNotToWaitSaysThatTheLogCannotBeRead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a reading")
+	}
+	for _, path := range []string{"a", "a/reply", "a/confirmation"} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			g := open(t, offline(t))
+			g.reread = g.awaitReading
+			g.keyLog.unreadable.Store(new(errors.New("no node answers")))
+			got := g.call("GET", "http://localhost/v1/messages/"+path+"?wait=0", "")
+			if got.Code != http.StatusServiceUnavailable {
+				t.Errorf("got %d: %s", got.Code, got.Body)
+			}
+		})
+	}
+}
