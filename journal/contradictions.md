@@ -10,7 +10,7 @@ Where a bug breaks the stronger statement, that statement stays, and names the b
 | 3 | After exit 4, send again. | A refusing node can submit later. | Holds. `send` exits with 4 only before signing, or once witnesses refuse the size or the signature. Other refusals of a signed message give 8. The API and the help now say so. |
 | 4 | State needs no anchor. | Six hours away | Cannot hold: anyone may have an expired key's secrets. The promise now has the condition. |
 | 5 | A rescue revives every section with a survivor. | `disputed`; old disks | Kept, and broken by [RB1](bugs/RB1.md) and [HG89](bugs/HG89.md). |
-| 6 | `leave` succeeds only after a handover. | A directory from before joining | Kept. It was listed as a limit, and is now the open bug [WA63](bugs/WA63.md). |
+| 6 | `leave` succeeds only after a handover. | A directory from before joining | Kept. It was listed as a limit, and became the bug [WA63](bugs/WA63.md). |
 | 7 | Mail stays readable without a quorum. | Often only by a salvage | Full proof cannot come from a third or fewer, who may all be hostile. The promise now names both proofs, and [KN5](bugs/KN5.md), [BJ6](bugs/BJ6.md) and [DK5](bugs/DK5.md). |
 | 8 | An old disk catches up before it answers. | It confirms mail after 10 s. | It holds for votes, receipts and ends of drains, which an old disk could get wrong, and now names those. To forbid confirming would undo number 7 after a power cut. |
 | 9 | A new device gets all later mail. | It could miss some. | Holds since [KN3](bugs/KN3.md) was fixed. |

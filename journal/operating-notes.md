@@ -14,7 +14,7 @@ If the clock jumps ahead, the node stops signing, and starts again within second
 cannot sign for ten minutes, or whose clock is wrong by over five for as long, is due for eviction, and then has to join again. So is a reserve that is still catching up after it has kept others from their seats for ten minutes.
 
 The data directory, `~/.local/share/lanternet/node` unless `--dir` names another, holds `node.key`, `network.json`
-and `store/`, [`reserve/`](#resources), the node's `address` or else the mark `never-seated`, its key's `generation` if it was a member while the network was smaller than a section, and an anchor's also `anchor.key`. The node refuses a key that other users can read, but mends the mode 660 that Kubernetes gives it. **Never run two copies of a directory**:
+and `store/`, [`reserve/`](#resources), the node's `address`, its key's `generation` if it was a member while the network was smaller than a section, and an anchor's also `anchor.key`. The node refuses a key that other users can read, but mends the mode 660 that Kubernetes gives it. **Never run two copies of a directory**:
 they count as a liar, and a section can bear only a third of those. Only the keys are worth a backup. A node that comes back with an old `store/`, or with none,
 [catches up before it signs](../docs/operating.md#after-a-restart), but an empty one is the safer, since the node then knows. To move a node to another machine, stop it and move the whole directory.
 

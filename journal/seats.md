@@ -47,7 +47,7 @@ The first census lists founders without an expiry, and is part of the network's 
 
 A leaver that knew of no seat listened for 15 s, in case a section called it, and then said that it had left. That was wrong whenever its section could not reach it ([CH3](bugs/CH3.md), [OP11](bugs/OP11.md)).
 
-- A key gets the mark `never-seated` when it is made, and loses it before the first frame that follows its first address. Such a node leaves at once. The mark names its key, and a founder ignores it.
+- A key gets the mark `never-seated` when it is made, and loses it before the first frame that follows its first address. Such a node leaves at once. The mark names its key, and a founder ignores it. The mark has since gone, as a backup brings it back ([WA63](bugs/WA63.md)).
 - A node that has caught up in a section that lists it knows its seat, unless it drew that address within a key's lifetime and was not new then.
 - Any other leaver visits each section in turn, and needs over a third of its members to confirm a key that lacks it. No directory of an earlier program has the mark, and none needs it.
 

@@ -23,10 +23,7 @@ unless it is an anchor: that must also be replaced in the network file.
 It is 7 if the node has not left in time. The node then goes on serving, and leaves
 as soon as it can. A restart cancels that while a network of one section waits for
 a newcomer. Otherwise a restarted node may still lose its seat, and joins again.
-It is 6 if the node is not running.
-
-If the directory was restored from before the node first joined, wait until the node
-is ready. Until then it can exit with 0 while its section still lists it.`
+It is 6 if the node is not running.`
 
 const anchorHasLeft = "it is an anchor, so keep its directory until `lanternet network revise` has replaced it: " +
 	"while too few anchors run, no new client can start and no node can join"

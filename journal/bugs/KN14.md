@@ -10,7 +10,7 @@ State: open.
 
 | File | What remains |
 |---|---|
-| [OD1](OD1.md), [OD2](OD2.md), [CH3](CH3.md), [OP10](OP10.md) | An evicted member's return, and `leave`, wait for as long as a section that they need is out of reach. |
+| [OD1](OD1.md), [OD2](OD2.md), [CH3](CH3.md), [OP10](OP10.md), [WA63](WA63.md) | An evicted member's return, and `leave`, wait for as long as a section that they need is out of reach. |
 | [QU1](QU1.md) | A key can be sealed and never decided. |
 | [LD7](LD7.md) | If a section's history is lost, its nodes are never ready. |
 | [EX5](EX5.md) | A section with far more disk in use than its sibling cannot merge. |

@@ -11,7 +11,7 @@ State: fixed, but for a founder that is also cut off, which is part of [KN7](KN7
 **Fix.** A network that had one founder calls it every two seconds, for as long as the network file lists it as an anchor. A network's only member waits five seconds for such a call, if its disk is over 30 s old.
 To forbid lone founders would have ended trial networks, and helped none that exists.
 
-A directory from before a node joined still knows of no seat, so `leave` exits at once. That is open as [WA63](WA63.md). Such a directory has nothing to hand over, so its section loses only a member that it then evicts. To ask every section first would keep a node that has never joined from leaving while any is down.
+A directory from before a node joined still knows of no seat, so `leave` exits at once. That is [WA63](WA63.md), since fixed. Such a directory has nothing to hand over, so its section loses only a member that it then evicts. To ask every section first would keep a node that has never joined from leaving while any is down.
 
 **Test.** `TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp`, and `TestOpenBugs/KN9` on real processes.
 

@@ -23,7 +23,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
 - [WA56](WA56.md): A gateway that cannot read its key log within 5 s still gives the receipt of a key that another copy has deleted. Nothing is sent twice. (`TestAGatewayThatIsCutOffKnowsOfDeletions`)
 - [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late in a stream that has had a receipt, or from a sender that opened over a thousand streams that day. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
-- [WA63](WA63.md): If a node's directory is restored from before it first joined, and it is told to leave before its section finds it, `leave` exits with 0 while the section still lists it. The section evicts it as it would a dead member. (`TestADirectoryFromBeforeJoiningLeavesNoSeatBehind`)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
 ## A section stops, or refuses new mail

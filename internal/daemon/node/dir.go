@@ -26,7 +26,6 @@ import (
 //	network.json    the network that it belongs to, with each revision as it comes
 //	endpoint.toml   where it was last told that it is
 //	address         where a section last listed it, which outlasts a lost store
-//	never-seated    marks a new key, until the node first has an address
 //	departure       what keeps it from leaving, or that it has left
 //	lanternet.toml  settings, if the operator wants any
 //	reserve/        empty files that hold room for when the disk is full
@@ -75,27 +74,8 @@ func (d Dir) store() string { return filepath.Join(string(d), "store") }
 
 func (d Dir) reserve() string { return filepath.Join(string(d), "reserve") }
 
-// Identity returns the node's key, and makes one if there is none. A new key is marked as never seated.
-func (d Dir) Identity() (*quorum.Secret, error) {
-	secret, err := ReadKey(d.KeyFile())
-	if !errors.Is(err, fs.ErrNotExist) {
-		return secret, err
-	}
-	secret = quorum.GenerateSecret()
-	if err := d.SaveIdentity(secret); err != nil {
-		return nil, err
-	}
-	return secret, ReplaceFile(d.neverSeatedFile(), []byte(secret.Public().String()+"\n"))
-}
-
-func (d Dir) neverSeatedFile() string { return filepath.Join(string(d), "never-seated") }
-
-// neverSeated reports whether a key was made here, and has had no address since. The mark names its key,
-// since an operator may replace node.key with a backup. A key without the mark may have a seat anywhere.
-func (d Dir) neverSeated(key quorum.PublicKey) bool {
-	text, _ := os.ReadFile(d.neverSeatedFile())
-	return strings.TrimSpace(string(text)) == key.String()
-}
+// Identity returns the node's key, and makes one if there is none.
+func (d Dir) Identity() (*quorum.Secret, error) { return EnsureKey(d.KeyFile()) }
 
 // EnsureKey reads a key file, and makes it if there is none.
 func EnsureKey(path string) (*quorum.Secret, error) {

@@ -111,7 +111,6 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) error {
 	alarm.set(time.Now())
 	out := courier{driver: d}
 	var inputs []core.Input
-	placed := false
 	for {
 		select {
 		case <-ctx.Done():
@@ -123,12 +122,6 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) error {
 		effects := d.watchedTurn(inputs)
 		if d.disk.Commit() != nil {
 			return d.disk.Err()
-		}
-		if effects.Placed && !placed {
-			if err := d.file.dir.remove(d.file.dir.neverSeatedFile()); err != nil {
-				return err
-			}
-			placed = true
 		}
 		if slices.ContainsFunc(inputs, saysFull) {
 			d.disk.Reclaim()

@@ -206,7 +206,6 @@ func (c *Config) core(secret, anchor *quorum.Secret, at core.Moved) core.Config 
 	config := core.Config{
 		Network: c.Network, Secret: secret, Anchor: anchor, Endpoint: at.Endpoint, API: at.API, IPv4: at.IPv4, Seeds: c.Seeds,
 		MailboxBytes: c.MailboxBytes, DiskBytes: c.DiskBytes, Log: c.Log, Place: c.Dir.place(), Attained: c.Dir.attained(c.Network), Without: c.Without,
-		NeverSeated: c.Dir.neverSeated(secret.Public()),
 	}
 	rand.Read(config.Entropy[:])
 	return config

@@ -111,8 +111,7 @@ func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	n.stamps = stamp.New(e, ownSection{n.atlas, n.leaders})
 	n.without = config.Without
 	n.membership = membership.New(e, n.atlas, n.trust, n.repair, n.ledger, book, n.applicant, membership.Start{
-		Intact: config.Intact, NeverSeated: config.NeverSeated,
-		Place: config.Place, Attained: config.Attained, Without: config.Without,
+		Intact: config.Intact, Place: config.Place, Attained: config.Attained, Without: config.Without,
 	})
 	n.turns = restart.New(e, n.atlas)
 	n.rescue = rescue.New(e, n.atlas, n.trust, n.directory, n.membership)
@@ -284,7 +283,7 @@ func (n *node) Flush(now time.Time) Effects {
 	n.path.announceLoad()
 	effects := Effects{Replies: e.Replies, Probes: e.Probes, Left: n.membership.Leaver.Left()}
 	effects.Place, effects.Listed = n.membership.Listed()
-	effects.Placed, effects.Obstacle = n.membership.Placed(), n.membership.Obstacle()
+	effects.Obstacle = n.membership.Obstacle()
 	effects.MayStop = n.turns.MayStop()
 	effects.Attained = n.membership.Recovery.Attained()
 	if self, listed := n.atlas.Own().Find(e.Self.Key); listed {

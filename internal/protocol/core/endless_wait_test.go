@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -28,21 +27,25 @@ func TestALeaveEndsThoughAnotherSectionIsOutOfReach(t *testing.T) {
 	knownbug.Expect(t, "KN14", "waits for section", knownbug.If(w.status(n).Stage != call.Left, "%s", w.turn(n).Obstacle))
 }
 
-// A directory that was saved before its node first joined still has the mark of a key that was never seated.
+// A directory that was saved before its node first joined has only the key, as a new node's has.
 func TestADirectoryFromBeforeJoiningLeavesNoSeatBehind(t *testing.T) {
 	t.Parallel()
-	leavesItsSeatBehind := func(marked bool) bool {
+	for i := range 2 * seats {
 		w := newAlteredNetwork(t, 1, func(config *genesis.Config) { config.Links = 20 })
-		joined := slices.IndexFunc(w.nodes[:seats], func(n *node) bool { return !w.Genesis().Roster.Has(n.Key) })
-		leaver, fellow := w.nodes[joined], w.nodes[(joined+1)%seats]
+		leaver, fellow := w.nodes[i], w.nodes[i^1]
 		leaver.store = kv.NewMemory()
-		w.startWith(leaver, core.Config{NeverSeated: marked})
-		return w.turn(leaver, core.Leave{}).Left && w.status(fellow).Key.Roster.Has(leaver.Key)
+		w.start(leaver)
+		left := w.turn(leaver, core.Leave{}).Left
+		for began := w.now; !left && w.now.Sub(began) < time.Minute; left = w.status(leaver).Stage == call.Left {
+			w.run(100 * time.Millisecond)
+		}
+		if left && w.status(fellow).Key.Roster.Has(leaver.Key) {
+			t.Errorf("%s has left, and has its seat", leaver.Endpoint)
+		}
+		if soleAnchor := w.genesis.Anchor(leaver.Key) != nil; !left && !soleAnchor { // whose wait is KN14
+			t.Errorf("%s has not left: %s", leaver.Endpoint, w.turn(leaver).Obstacle)
+		}
 	}
-	if leavesItsSeatBehind(false) {
-		t.Fatal("without the mark too, it has left and has its seat")
-	}
-	knownbug.Expect(t, "WA63", "has its seat", knownbug.If(leavesItsSeatBehind(true), "it has left, and has its seat"))
 }
 
 func TestARestartCancelsALeaveThatWaitsForANewcomer(t *testing.T) {

@@ -129,8 +129,6 @@ type Effects struct {
 	MayStop bool      // its turn has come, after a Stop
 	// Obstacle tells an operator what keeps a node that is leaving.
 	Obstacle string
-	// Placed says that the node has an address. Config.NeverSeated must be false for good before this turn's frames go.
-	Placed bool
 	// If Listed, Place is the address at which a section lists the node. It is to be kept outside the store, for Config.Place.
 	Place  address.Address
 	Listed bool
@@ -187,8 +185,6 @@ type Config struct {
 	Intact bool
 	// Without are members that the node is not to wait for when it catches up. That is safe only if they hold nothing that it has forgotten.
 	Without Without
-	// NeverSeated says that the node has had no address since its key was made, and so has no seat to look for.
-	NeverSeated bool
 	// MailboxBytes and DiskBytes are where the entrance starts to refuse. Zero means the default.
 	MailboxBytes, DiskBytes int64
 	// Wary says that the node keeps meeting a bug. It then drops what it has stored of other nodes' words and can ask for again.

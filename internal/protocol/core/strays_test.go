@@ -130,14 +130,14 @@ func TestANewNodeThatIsToldToLeaveGoes(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	n := w.add(address.Address{})
-	w.pass = func(from *node, _ quorum.PublicKey, _ peer.Message) bool { return from != n }
-	w.startWith(n, core.Config{NeverSeated: true})
-	if !w.turn(n, core.Leave{}).Left {
+	w.startWith(n, core.Config{})
+	w.turn(n, core.Leave{})
+	if w.run(5 * time.Second); w.status(n).Stage != call.Left {
 		t.Errorf("it is %s", w.status(n).Stage)
 	}
 }
 
-// Its key has no mark, as none of the last release has. It has never had a seat, but cannot know that.
+// It has never had a seat, but cannot know that.
 func TestANodeThatMayHaveASeatLeavesOnceEverySectionHasConfirmed(t *testing.T) {
 	t.Parallel()
 	for name, place := range map[string]*address.Address{"only its key": nil, "an address too": {0x40}} {
@@ -185,12 +185,12 @@ func TestAReserveWithOnlyItsKeyGivesNotice(t *testing.T) {
 }
 
 // The first key seats a founder, even one whose operator never ran `network found`.
-func TestAFounderDoesNotTakeItselfForNeverSeated(t *testing.T) {
+func TestAFounderWithAnEmptyStoreDoesNotLeaveAtOnce(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0)
 	founder := w.nodes[slices.IndexFunc(w.nodes[1:], func(n *node) bool { return w.Genesis().Roster.Has(n.Key) })+1]
 	founder.store = kv.NewMemory()
-	w.startWith(founder, core.Config{NeverSeated: true})
+	w.startWith(founder, core.Config{})
 	if w.turn(founder, core.Leave{}).Left {
 		t.Error("it has left, and has its seat")
 	}

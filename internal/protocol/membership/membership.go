@@ -36,10 +36,10 @@ import (
 
 // Start is what a node is told at its start, from outside its store. Package core's Config explains each field.
 type Start struct {
-	Intact, NeverSeated bool
-	Place               *address.Address
-	Attained            *uint64
-	Without             recovery.Without
+	Intact   bool
+	Place    *address.Address
+	Attained *uint64
+	Without  recovery.Without
 }
 
 // Membership is one node's part. Messages for a single owner go straight to the exported ones.
@@ -91,7 +91,6 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	if !s.Placed && start.Place != nil {
 		s.Placed, s.Address, s.Drawn = true, *start.Place, e.Now // it may have strayed there
 	}
-	neverSeated := start.NeverSeated && !s.Placed && !e.Net.Genesis().Roster.Has(e.Self.Key)
 
 	m.Pads = &Pads{env: e, atlas: a, term: p.Term}
 	m.Health = health.New(p, counters, m.Pads)
@@ -102,7 +101,7 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, r *repair.Repair, ledger *s
 	m.sweeper = handoff.NewSweeper(p, m.merge, m.giver, successors)
 	m.Roster = roster.New(p, m.Health, m.merge)
 	m.joiner = roster.NewJoiner(p, applicant, disk, m.giver)
-	m.Leaver = roster.NewLeaver(p, m, m.joiner, m.giver, successors, start.Intact || neverSeated)
+	m.Leaver = roster.NewLeaver(p, m, m.joiner, m.giver, successors, start.Intact)
 	m.recall = roster.NewRecall(p, m.joiner, m.Leaver)
 	m.Handover = handover.New(p, handover.Sources{
 		Health: m.Health, Recovery: m.Recovery, Roster: m.Roster, Merge: m.merge, Giver: m.giver,

@@ -8,9 +8,6 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Placed reports whether the node has an address.
-func (m *Membership) Placed() bool { return m.standing.Placed }
-
 // Listed returns the node's address, if a section lists it there.
 func (m *Membership) Listed() (address.Address, bool) {
 	return m.standing.Address, m.standing.Listed() && m.term.Census != nil
