@@ -103,7 +103,7 @@ func TestRealSignatures(t *testing.T) {
 // A client gave each liar 20 s, because honest members had told it to wait earlier, or it counted on calls to members that had lost power.
 func TestSeedsInWhichAClientWaitedForLiars(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2096, 6878, 500542, 501283} {
+	for _, seed := range []uint64{2096, 6878, 500542, 501283, 700446} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			checkSeed(t, seed, sim.Draw{})

@@ -171,13 +171,17 @@ func (c *quorumRead) overdue() {
 	switch c.late++; {
 	case len(c.open) < c.m.section.witnesses():
 		c.call(2)
-	case c.m.section.busy() && c.m.now.Sub(c.latest) < longestWait:
+	case c.m.section.busy() && !c.overtaken() && c.m.now.Sub(c.latest) < longestWait:
 		c.m.set(&c.alarm, nil, laterWait, c.overdue)
 	default:
 		c.m.section.refreshSoon()
 		c.call(1)
 	}
 }
+
+// overtaken reports whether a call that began after all of this question's has had an answer.
+// The question's own calls are then more likely lost or ignored than slow.
+func (c *quorumRead) overtaken() bool { return c.m.sender.questions.answered.After(c.latest) }
 
 // call puts the question to so many further members.
 func (c *quorumRead) call(count int) {

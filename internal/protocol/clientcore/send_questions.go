@@ -17,7 +17,7 @@ type questions struct {
 	open    []*quorumRead
 	// probe is the one late question that goes from member to member for all. Until it is answered no new one leaves.
 	probe *quorumRead
-	// answered is when the latest call began that has had an answer. An older call is more likely ignored than slow.
+	// answered is when the latest call began that has had an answer.
 	answered time.Time
 	// spare says that a stream has entered the window since the last question left.
 	spare bool
@@ -56,7 +56,7 @@ func (q *questions) allowCall(c *quorumRead) bool {
 	case c.m.section.busy() && c.m.now.Sub(c.latest) < leastWait:
 		return false
 	case q.probe != nil:
-		return q.probe == c || q.answered.After(c.latest)
+		return q.probe == c || c.overtaken()
 	case !c.question.Again: // or its member rightly waits for the last words
 		q.probe = c
 	}

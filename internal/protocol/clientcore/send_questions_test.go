@@ -58,6 +58,33 @@ func TestQuestionsThatAMemberIgnoresMoveOnOnceAnotherHasAnswered(t *testing.T) {
 	}
 }
 
+// The members lose power with a question open, and are busy when they are back.
+func TestALostQuestionIsPutAgainToABusySectionThatAnswersLaterOnes(t *testing.T) {
+	for _, answersLaterOnes := range []bool{false, true} {
+		r, lost := newBusyRig(t, time.Second), address.Address{1}
+		answerLatest := func() {
+			calls := made[call.Marks](r.rig)
+			r.step(clientcore.Answer{Call: calls[len(calls)-1].ID, Event: call.Marked{}})
+		}
+		r.submitOrdered(lost)
+		for range 3 {
+			answerLatest()
+			r.wait(time.Second / 2)
+		}
+		r.wait(25 * time.Second)
+		r.submitOrdered(address.Address{2})
+		if answersLaterOnes {
+			answerLatest()
+		}
+		r.backlog(0, 1)
+		before, _ := r.questionsAbout()
+		r.run(20*time.Second, r.loaded)
+		if after, _ := r.questionsAbout(); (after[lost] > before[lost]) != answersLaterOnes {
+			t.Errorf("later ones answered: %v; calls went from %d to %d", answersLaterOnes, before[lost], after[lost])
+		}
+	}
+}
+
 func TestQuestionsAboutRanksKeepToTheWindow(t *testing.T) {
 	r := newBusyRig(t, time.Second)
 	r.backlog(0, 1)
