@@ -38,7 +38,7 @@ func (c *Client) Confirm(ctx context.Context, letter Letter) (*Sending, error) {
 	if letter.Incomplete {
 		return nil, errIncompleteLetter
 	}
-	confirmation := mail.NewConfirmation(c.network, c.config.Secret, letter.ID(), time.Now())
+	confirmation := mail.NewConfirmation(c.config.Network, c.config.Secret, letter.ID(), time.Now())
 	return c.Reply(ctx, letter, mail.Envelope{Type: mail.ConfirmationType}, wire.Encode(confirmation))
 }
 
@@ -137,8 +137,8 @@ type answers struct {
 	order    []question
 	bytes    int
 	waiters  map[question]*answerWait
-	look     *look // nil while nobody waits
-	searches searches
+	look     *look     // nil while nobody waits
+	searches *searches // nil until the first
 }
 
 type answerWait struct {
@@ -258,7 +258,7 @@ func (a *answers) startLook() *look {
 // lookOn reads the answers in the mailbox, and acknowledges nothing.
 func (a *answers) lookOn(ctx context.Context, drain bool) error {
 	onlooker, err := Open(Config{
-		Network: a.c.network, Secret: a.c.config.Secret, Beside: a.c, Reader: Onlooker,
+		Network: a.c.config.Network, Secret: a.c.config.Secret, Beside: a.c, Reader: Onlooker,
 		FilesOnDisk: true, Log: a.c.config.Log,
 	})
 	if err != nil {

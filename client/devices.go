@@ -18,7 +18,7 @@ var ErrDeviceEdit = errors.New("the list of devices cannot be changed so")
 // hide one whose AddDevice has returned.
 func (c *Client) Devices(ctx context.Context) ([]mail.ListedDevice, error) {
 	rules, err := c.deviceRules(ctx)
-	return mail.ListDevices(c.network, rules).Devices, err
+	return mail.ListDevices(c.config.Network, rules).Devices, err
 }
 
 // AddDevice has the identity's mail kept for the reader with a key, which may be this client's own DeviceKey.
@@ -160,7 +160,7 @@ func (c *Client) dropDeviceRules(ctx context.Context, key mail.DeviceKey) error 
 
 func (c *Client) deviceList(ctx context.Context) (mail.DeviceList, error) {
 	rules, err := c.deviceRules(ctx)
-	return mail.ListDevices(c.network, rules), err
+	return mail.ListDevices(c.config.Network, rules), err
 }
 
 // deviceRules returns the rules on which the section agrees.

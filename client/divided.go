@@ -36,7 +36,7 @@ func (a *assembler) rejoin(l *Letter, stream mail.Stream) error {
 	if l.Message.Stream == stream {
 		l.skips = nil // they are of that stream
 	}
-	l.Envelope, l.Message, l.Position = f.envelope, e.last, e.last.Position(a.c.network)
+	l.Envelope, l.Message, l.Position = f.envelope, e.last, e.last.Position(a.c.config.Network)
 	l.Late, l.beforeGaps = true, append(l.beforeGaps, streamEnd{stream, f.last})
 	return a.finish(l, stream)
 }

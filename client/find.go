@@ -36,8 +36,8 @@ func (a *answers) findAnswer(ctx context.Context, q question) (Letter, error) {
 	if letter, ok := a.letters[q]; ok {
 		return letter, nil
 	}
-	if a.searches.turn == nil {
-		a.searches.turn = make(chan struct{}, 1)
+	if a.searches == nil {
+		a.searches = &searches{turn: make(chan struct{}, 1)}
 	}
 	w, begun := a.join(q), a.searches.begun
 	defer a.leave(q)
@@ -55,7 +55,7 @@ func (a *answers) findAnswer(ctx context.Context, q question) (Letter, error) {
 
 // searchAfter returns once a search is complete that is not among the first so many.
 func (a *answers) searchAfter(ctx context.Context, count uint64) error {
-	s := &a.searches
+	s := a.searches
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()

@@ -112,9 +112,9 @@ func findPossession(
 		routes := []remote.Node{c.driver.reach(founder.Address, founder.Contact)}
 		forwarder := c.driver.node(cmp.Or(c.driver.forwarder(member), member.API))
 		for _, place := range places {
-			routes = append(routes, forwarder.Via(c.network, place, founder.Key))
+			routes = append(routes, forwarder.Via(c.config.Network, place, founder.Key))
 		}
-		proof, err = askPossession(ctx, c.network, founder.Key, routes)
+		proof, err = askPossession(ctx, c.config.Network, founder.Key, routes)
 		return err
 	})
 	return proof, err

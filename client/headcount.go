@@ -102,7 +102,8 @@ func (c *Client) census(ctx context.Context, a address.Address) (head chain.Trus
 	err = c.retry(ctx, func(member remote.Node) (err error) {
 		var proved call.Proved
 		head, proved, err = c.catchUp(ctx, member, a) // the key may have changed, or the member that was asked first may have kept that back
-		if census, moves = proved.Census, proved.Moves; err == nil && (census == nil || census.Hash(c.network) != head.Census) {
+		census, moves = proved.Census, proved.Moves
+		if err == nil && (census == nil || census.Hash(c.config.Network) != head.Census) {
 			return errors.New("it gave no list of the section's present members")
 		}
 		return err
@@ -110,7 +111,8 @@ func (c *Client) census(ctx context.Context, a address.Address) (head chain.Trus
 	if err != nil {
 		return head, nil, err
 	}
-	return head, &chain.Census{Members: chain.Moves{}.Merge(c.network, census.Members, moves).Apply(census.Members)}, nil
+	moves = chain.Moves{}.Merge(c.config.Network, census.Members, moves)
+	return head, &chain.Census{Members: moves.Apply(census.Members)}, nil
 }
 
 // catchUp takes a page of a member's proof for an address, and returns the newest key that is then known there.

@@ -22,6 +22,7 @@ func TestAnIdleClientBesideAnotherIsSmallAndHasNoGoroutine(t *testing.T) {
 	heap := func() int {
 		var stats runtime.MemStats
 		runtime.GC()
+		runtime.GC() // What earlier tests left in a sync.Pool outlasts one collection.
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}

@@ -168,7 +168,7 @@ func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			return mail.DeviceList{}, context.Cause(c.ctx)
 		}
 		rules, err := c.deviceRules(c.ctx)
-		list := mail.ListDevices(c.network, rules)
+		list := mail.ListDevices(c.config.Network, rules)
 		if _, listed := list.Find(key); listed || err != nil {
 			return list, cmp.Or(err, checkCount(&list, rules, own))
 		}
@@ -193,8 +193,8 @@ func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 			return list, err
 		}
 		rules = slices.DeleteFunc(rules, func(r mail.DeviceRule) bool { return r == own })
-		if others := mail.ListDevices(c.network, rules); admits(&others, given.Number) {
-			return mail.ListDevices(c.network, append(rules, own)), nil
+		if others := mail.ListDevices(c.config.Network, rules); admits(&others, given.Number) {
+			return mail.ListDevices(c.config.Network, append(rules, own)), nil
 		}
 		c.device.withdraw()
 		if err := c.dropDeviceRules(c.ctx, key); err != nil {
@@ -208,7 +208,7 @@ func (c enroller) listSelf(wait time.Duration) (mail.DeviceList, error) {
 func (c enroller) claim(own mail.DeviceRule) ([]mail.DeviceRule, error) {
 	for due := time.Now(); ; pause(c.ctx, min(time.Until(due), claimSpread)) {
 		rules, err := c.deviceRules(c.ctx)
-		if list := mail.ListDevices(c.network, rules); err != nil || !list.Open() {
+		if list := mail.ListDevices(c.config.Network, rules); err != nil || !list.Open() {
 			return rules, err
 		}
 		claims := !time.Now().Before(due)
@@ -225,10 +225,10 @@ func (c enroller) claim(own mail.DeviceRule) ([]mail.DeviceRule, error) {
 // checkFirst returns an UnlistedError if some rules list nobody, but the mailbox has a reader that found no room to list
 // itself. With claims, this client becomes that reader otherwise.
 func (c enroller) checkFirst(rules []mail.DeviceRule, own mail.DeviceRule, claims bool) error {
-	if list := mail.ListDevices(c.network, rules); !list.Open() {
+	if list := mail.ListDevices(c.config.Network, rules); !list.Open() {
 		return nil
 	}
-	t, alone := c.newTask(), mail.ListDevices(c.network, []mail.DeviceRule{own})
+	t, alone := c.newTask(), mail.ListDevices(c.config.Network, []mail.DeviceRule{own})
 	place, _ := alone.Place(own.Key)
 	err := t.run(c.ctx, clientcore.CheckDevice{Task: &t.Task, Identity: &c.identity, Device: place, Claims: claims})
 	if !errors.Is(err, mail.ErrDevices) || errors.Is(err, clientcore.ErrContested) {

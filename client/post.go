@@ -40,7 +40,7 @@ func (c *Client) queuePost(ctx context.Context, to Identity, e mail.Envelope, co
 	p := &post{c: c, to: to, opening: Opening{Salt: newSalt(), Envelope: &e}}
 	p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
 	if !c.config.Raw {
-		p.opening.Seed = new(postSeed(c.network, c.config.Secret, to.Address(), p.opening.Salt))
+		p.opening.Seed = new(postSeed(c.config.Network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
 	sending, err := p.start(ctx, content)
 	if err != nil {
@@ -116,7 +116,7 @@ func (p *post) draft(index int) (draft, error) {
 		if index > 0 && (stream != p.stream || after.Number != p.opening.After.Number+uint64(index)) {
 			return nil, errAbandoned
 		}
-		return p.opening.payload(p.c.network, p.to, stream, after, plaintext)
+		return p.opening.payload(p.c.config.Network, p.to, stream, after, plaintext)
 	}
 	return draft{payloadAt: payloadAt, salt: p.opening.Salt, post: p, continues: index > 0}, nil
 }

@@ -55,7 +55,8 @@ func (c *Client) receiptAt(
 	if err != nil {
 		return nil, nil, err
 	}
-	d := &Dossier{Network: c.network.ID, Receipt: &mail.Receipt{Message: a.Position, Attestation: a}, Key: &history.Key}
+	receipt := &mail.Receipt{Message: a.Position, Attestation: a}
+	d := &Dossier{Network: c.config.Network.ID, Receipt: receipt, Key: &history.Key}
 	if err := c.gathererAt(node).gather(ctx, d); err != nil {
 		return nil, nil, err
 	}

@@ -71,7 +71,7 @@ func (c *Client) renewAt(ctx context.Context, member chain.Contact, group []*Dos
 	}
 	bridge := mail.Receipt{Message: old.Position, Later: since, Attestation: proved.Receipt.Attestation}
 	tooFar := func(d *Dossier) bool { return len(d.Receipt.Later)+len(since) > mail.Window }
-	if slices.ContainsFunc(group, tooFar) || bridge.Connects(c.network) != nil {
+	if slices.ContainsFunc(group, tooFar) || bridge.Connects(c.config.Network) != nil {
 		return errMovedOn
 	}
 	for _, d := range group {

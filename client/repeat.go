@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"log/slog"
 
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
@@ -24,18 +23,18 @@ type Original struct {
 // Nothing is saved, and after an error the message may still arrive.
 func (o Original) Repeat(ctx context.Context, c *Client, payload []byte) (Delivery, error) {
 	stream := mail.Stream{Sender: c.config.Secret.Public(), Recipient: o.To.Address(), Nonce: o.Nonce}
-	sealed, err := seal(c.network, c.config.Secret, o.To, stream, o.After, payload)
+	sealed, err := seal(c.config.Network, c.config.Secret, o.To, stream, o.After, payload)
 	if err != nil {
 		return Delivery{}, err
 	}
 	message := mail.Message{Stream: stream, After: o.After, Salt: o.Salt, Rank: mail.Unranked, Payload: sealed}
-	position := message.Sign(c.network, c.config.Secret)
+	position := message.Sign(c.config.Network, c.config.Secret)
 	if position.Hash != o.ID {
 		return Delivery{}, errors.New("the original had other content")
 	}
 	// A client of its own keeps the stream out of this one's order, state and outcomes.
 	backup, err := Open(Config{
-		Network: c.network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, Log: slog.New(slog.DiscardHandler),
+		Network: c.config.Network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, Log: noLog,
 	})
 	if err != nil {
 		return Delivery{}, err

@@ -217,13 +217,13 @@ func groupBy(dossiers []*Dossier, needOf func(*Dossier) quorum.Hash) [][]*Dossie
 
 // stampOf names the stamp whose seal a dossier needs.
 func (c *Client) stampOf(d *Dossier) quorum.Hash {
-	return d.Stamp.Stamp.ID(c.network, d.digest(c.network))
+	return d.Stamp.Stamp.ID(c.config.Network, d.digest(c.config.Network))
 }
 
 // proofOf names the proof with which a dossier is to be stamped: its own if that has had no stamp yet, or its key's.
 func (c *Client) proofOf(d *Dossier) quorum.Hash {
 	if d.Stamp == nil && len(d.Pages) > 0 {
-		return d.digest(c.network)
+		return d.digest(c.config.Network)
 	}
 	return d.Receipt.Attestation.Key.ID
 }
@@ -231,7 +231,7 @@ func (c *Client) proofOf(d *Dossier) quorum.Hash {
 // readyToStamp gives a group the proof of its key, and checks that there is time.
 func (c *Client) readyToStamp(ctx context.Context, group []*Dossier) error {
 	p := *group[0] // so that a failure leaves no half of a proof
-	if p.expiredAt(c.network, time.Now()) {
+	if p.expiredAt(c.config.Network, time.Now()) {
 		return ErrTooLate
 	}
 	p.Stamp = nil
@@ -279,9 +279,9 @@ func (c *Client) retryStamping(ctx context.Context, try func(context.Context, re
 func (c *Client) stampBatch(ctx context.Context, batch []*Dossier) error {
 	digests := make([]quorum.Hash, len(batch))
 	for i, d := range batch {
-		digests[i] = d.digest(c.network)
+		digests[i] = d.digest(c.config.Network)
 	}
-	root, paths := chain.NewTree(c.network, digests)
+	root, paths := chain.NewTree(c.config.Network, digests)
 	return c.retryStamping(ctx, func(ctx context.Context, member remote.Node) error {
 		answer, err := member.Stamp(ctx, call.Stamp{Digest: root, Revision: c.revised(nil).LatestID()})
 		if err != nil {
@@ -308,7 +308,7 @@ func (c *Client) stampBatch(ctx context.Context, batch []*Dossier) error {
 // fetchSeal gives a group a timestamp that lasts longer, if there is one.
 func (c *Client) fetchSeal(ctx context.Context, group []*Dossier) error {
 	first := group[0]
-	digest, denials := first.digest(c.network), 0
+	digest, denials := first.digest(c.config.Network), 0
 	n := c.revised(nil)
 	if dating, err := extend(n, group, first.Stamp); err == nil && dating.Sealed() {
 		return nil

@@ -45,3 +45,9 @@ The race detector caught a test that extended a branch of the chain without its 
 |---|---|---|
 | `TestFiles/killed_commands` | One listing could take as long as the whole file, which the test needs to be unfinished. | The sender is stopped during each listing. |
 | `TestAReceiptOutlastsEveryKeyAndAnchor` | An example ran between a receipt and its stamping, within a key's 30 s. | It runs after the stamping. |
+
+## The size of an idle client
+
+`TestAnIdleClientBesideAnotherIsSmallAndHasNoGoroutine` failed in one run of `make test`, with 1,066 bytes against its 1,024. Run alone, it failed every time: the client had grown to 1,051 bytes.
+It had passed only because what earlier tests left in pools was freed between its two weighings. It now collects twice before each.
+The client lost a second pointer to its network, a logger of its own and some padding. It takes 991 to 1,000 bytes, in 300 runs under the race detector.
