@@ -40,3 +40,34 @@ func TestLaterFilesLeaveARestoredLetterItsReceipt(t *testing.T) {
 		}
 	}
 }
+
+// A backup has a letter and a file, which the original delivers. The restored client withdraws the file.
+func TestMailGoesOnAfterARestoredFileIsWithdrawn(t *testing.T) {
+	for _, parts := range []int{1, 3, 40} {
+		t.Run(fmt.Sprint(parts), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				config, backup := client.Config{Secret: alice(), Dir: w.TempDir(), Hold: true}, w.TempDir()
+				c, content := w.open(config), noise(parts*mail.PartSize)
+				first, file := w.send(c, "1"), w.postFile(c, mail.Envelope{}, content)
+				w.must(os.CopyFS(backup, os.DirFS(config.Dir)))
+				first.Release()
+				file.Release()
+				w.receiptOf(file)
+
+				config.Dir = backup
+				c = w.open(config)
+				_, err := c.Pending()[1].Withdraw()
+				w.must(err)
+				w.send(c, "2")
+				pending := c.Pending()
+				for _, s := range pending {
+					s.Release()
+				}
+				for _, s := range pending {
+					w.delivered(s, time.Minute)
+				}
+				w.expect(w.open(client.Config{Secret: bob()}).Drain(w.within(time.Minute)), "1", string(content), "2")
+			})
+		})
+	}
+}

@@ -34,6 +34,7 @@ func (in Withdraw) apply(m *Machine) {
 }
 
 func (s *Stream) withdraw(count int) {
+	s.file = span{} // an unfinished file is its stream's last letter, so no more of its parts will come
 	kept := len(s.queue) - count
 	for _, q := range s.queue[kept:] {
 		s.m.save(s.identity, s.messageKey(q.Position.Number), nil)
