@@ -114,6 +114,40 @@ describe("in Chromium, on 50 real nodes", () => {
     assert.deepEqual(found, ["first", "fourth", "third"]);
   });
 
+  // A real clearing silences a transaction only now and then, so this test does that itself.
+  test("a page's store fails a call that hears only that its connection is closed", { timeout: 300_000 }, async () => {
+    const entryPoints = ["../clients/typescript/src/index.ts"];
+    const bundle = await build({ entryPoints, bundle: true, globalName: "lanternet", write: false });
+    const page = await browser.newPage();
+    await page.goto(elsewhere.url());
+    await page.addScriptTag({ content: bundle.outputFiles[0].text });
+    const { failures, names } = await page.evaluate(async () => {
+      const [store, begin] = [lanternet.browserStore("silenced"), IDBDatabase.prototype.transaction];
+      function silenced(...args) {
+        const transaction = begin.apply(this, args);
+        for (const type of ["complete", "abort"]) {
+          transaction.addEventListener(type, (event) => {
+            event.stopImmediatePropagation();
+            this.close();
+            this.dispatchEvent(new Event("close"));
+          });
+        }
+        return transaction;
+      }
+      const failures = [];
+      for (const call of [() => store.put("lost", Uint8Array.of(1)), () => store.delete("lost"), () => store.load()]) {
+        await store.put("kept", Uint8Array.of(2));
+        IDBDatabase.prototype.transaction = silenced;
+        failures.push(await call().catch(String), await call().catch(String)); // the second has to connect again
+        IDBDatabase.prototype.transaction = begin;
+      }
+      return { failures, names: [...(await store.load()).keys()] };
+    });
+    assert.deepEqual(failures, Array(6).fill("Error: the browser has closed the store's database"));
+    assert.ok(names.includes("kept"));
+    await page.close();
+  });
+
   test("another site cannot stop a node, or read the map", async () => {
     await elsewhere.evaluate((url) => fetch(`${url}/kill`, { method: "POST", mode: "no-cors", body: "[7]" }), local.up.map);
     await assert.rejects(elsewhere.evaluate((url) => fetch(`${url}/look`, { method: "POST", body: "{}" }), local.up.map));

@@ -72,11 +72,15 @@ export function browserStore(name: string): Store {
   };
 }
 
+/** If Chromium closes the connection, as when a site's data is cleared, a transaction may get no event of its own. */
 function completion(transaction: IDBTransaction): Promise<unknown> {
+  const settled = new AbortController();
   return new Promise((resolve, reject) => {
+    const closed = () => reject(new Error("the browser has closed the store's database"));
     transaction.addEventListener("complete", resolve);
     transaction.addEventListener("abort", () => reject(transaction.error));
-  });
+    transaction.db.addEventListener("close", closed, { signal: settled.signal });
+  }).finally(() => settled.abort());
 }
 
 /** Gives a database some records, if it has none. */
