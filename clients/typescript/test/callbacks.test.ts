@@ -55,6 +55,13 @@ describe("an application's callbacks", { timeout: 300_000 }, () => {
     await assert.rejects(open(t, { onTrouble: console as never }), /TypeError: onTrouble must be a function/);
   });
 
+  test("a client that cannot open for its store blames no node", async (t) => {
+    const inner = memoryStore();
+    const put = (name: string, value: Uint8Array) =>
+      name === "trust" ? Promise.reject(new Error("no room")) : inner.put(name, value);
+    await assert.rejects(open(t, { store: { ...inner, put } }), /the store cannot save .*no room/);
+  });
+
   test("their errors are uncaught, and change no letter's outcome", async (t) => {
     const [errors, inner] = [uncaught(t), memoryStore()];
     const store = { ...inner, delete: () => Promise.reject(new Error("the store deletes nothing")) };
