@@ -14,4 +14,4 @@ With `split_seats` above `min_seats` the half is too small to be split off, sinc
 
 **Test.** `TestANoticeOfLeavingOutlastsAMerge`, for either side, with 4, 7 and 20 seats.
 
-**Cost.** A leaver that restarts during a merge loses its place, as it does in a section that need not merge.
+**Cost.** A leaver that restarts during a merge loses its place, as it does in a section that need not merge. If it did so while the sibling had no quorum, it then rests for 15 minutes, as any node that has left. An independent test saw that in 8 of 8 runs, and no loop in 13.

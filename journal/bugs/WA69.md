@@ -10,6 +10,7 @@ State: fixed.
 **Cause.** Callbacks were not checked, and `onTrouble` ran inside the client's own steps.
 
 **Fix.** A callback that is no function is refused before anything is saved. An error of `onTrouble` is reported as uncaught, as those of the other three were. `discard` asks once about each sender.
+An independent test then found that a class's method lost its `this`, so each is now bound to its object.
 A store's methods were awaited already, and their errors are the store's.
 
 **Test.** `clients/typescript/test/callbacks.test.ts`.

@@ -10,9 +10,15 @@ import type { Section } from "./section.js";
 import { Transfer } from "./transfer.js";
 import { decode, encode, type Hex, must } from "./wire.js";
 
-function checkedCopy({ raw, onSaved, onAccepted, onProgress }: SendOptions): SendOptions {
+function checkedCopy(options: SendOptions): SendOptions {
+  const { raw, onSaved, onAccepted, onProgress } = options;
   checkCallbacks({ onSaved, onAccepted, onProgress });
-  return { raw, onSaved, onAccepted, onProgress };
+  return {
+    raw,
+    onSaved: onSaved && onSaved.bind(options),
+    onAccepted: onAccepted && onAccepted.bind(options),
+    onProgress: onProgress && onProgress.bind(options),
+  };
 }
 
 /**

@@ -51,6 +51,22 @@ describe("an application's callbacks", { timeout: 300_000 }, () => {
     });
   }
 
+  test("a method is called on its own object", async (t) => {
+    class Counter {
+      #saved = 0;
+      onSaved(): void {
+        this.#saved++;
+      }
+      get saved(): number {
+        return this.#saved;
+      }
+    }
+    const [errors, counter, client] = [uncaught(t), new Counter(), await open(t, { store: memoryStore() })];
+    await client.send(client.identity.toString(), "plain", counter);
+    await client.post(client.identity.toString(), "file".repeat(20_000), counter);
+    assert.deepEqual([counter.saved, errors], [2, []]);
+  });
+
   test("a client does not open if onTrouble is no function", async (t) => {
     await assert.rejects(open(t, { onTrouble: console as never }), /TypeError: onTrouble must be a function/);
   });
