@@ -80,6 +80,12 @@ func (g *Gateway) countSection() error {
 	case count.Short():
 		return fmt.Errorf("the gateway's section has no quorum: %v", count)
 	}
+	// A ping needs no pass. Only a question about the mailbox shows that members refuse those, as for a wrong clock.
+	asking, done := context.WithTimeout(g.keeping, readyTime)
+	defer done()
+	if _, err := g.client.Devices(asking); err != nil {
+		return fmt.Errorf("the gateway's section does not serve it: %w", err)
+	}
 	return nil
 }
 

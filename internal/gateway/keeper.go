@@ -124,7 +124,7 @@ func (k *keeper) catchUp(joined []*Gateway) error {
 		return nil
 	}
 	keys, byScope := k.keyLog.keys, map[string][]entry{}
-	for _, e := range keys.claimsUpTo(math.MaxUint64).and(keys.factsUpTo(math.MaxUint64)).Entries {
+	for _, e := range keys.upTo(math.MaxUint64).Entries {
 		scope, _ := splitScope(e.Key)
 		byScope[scope] = append(byScope[scope], e)
 	}

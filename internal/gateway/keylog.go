@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
@@ -55,6 +56,9 @@ type keyLog struct {
 	// These facts are yet to be written.
 	receipts  map[string]entry
 	deletions map[string]bool
+
+	rolledBack atomic.Bool // a client has found letters lost since restore last looked; any goroutine may set this
+	lostUpTo   uint64      // the mailbox may lack pages up to this edition, unless it is zero
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
@@ -270,10 +274,14 @@ func (l *keyLog) confirm(ctx context.Context, kind pageKind, c contents) error {
 	return nil
 }
 
-// tidy takes a step of cleaning if one is due, and reports whether it has.
+// tidy takes a step of cleaning or restoring if one is due, and reports whether it has.
 func (l *keyLog) tidy(ctx context.Context) (cleaned bool, err error) {
 	letters := &l.letters
 	step := min(max(letters.size/8, leastCleaned/2), maxCleaned)
+	// Restoring goes first, since a reading may wait for the lost letters.
+	if wrote, err := l.restore(ctx, step); wrote || err != nil {
+		return wrote, err
+	}
 	grown := letters.unread > 0 || l.late.Load()
 	if letters.unread > step || grown && l.isFull() {
 		if err := l.read(ctx); err != nil {
@@ -289,6 +297,38 @@ func (l *keyLog) tidy(ctx context.Context) (cleaned bool, err error) {
 	return true, err
 }
 
+// noteRollback has the log written again, since only the keySet may still have some of its pages.
+func (l *keyLog) noteRollback(client.Rollback) {
+	l.rolledBack.Store(true)
+	signal(l.room)
+}
+
+// restore writes again about so many bytes of what a rollback may have lost, and reports whether it has.
+// It waits while the log is full, so that the spare writers' room is left to deletions.
+func (l *keyLog) restore(ctx context.Context, size int) (wrote bool, err error) {
+	if l.rolledBack.Swap(false) {
+		_, _, l.lostUpTo = l.keys.head()
+	}
+	if l.lostUpTo == 0 || l.isFull() {
+		return false, nil
+	}
+	if l.keys.upTo(l.lostUpTo).isEmpty() {
+		l.lostUpTo = 0
+		return false, nil
+	}
+	err = l.commit(ctx, func() (step contents) {
+		pages := l.keys.upTo(l.lostUpTo).split()
+		for _, page := range pages[:min(len(pages), 1+size/pageRoom)] {
+			step = step.and(page)
+		}
+		return step
+	})
+	if errors.Is(err, errLogFull) {
+		return false, nil
+	}
+	return true, err
+}
+
 // clean writes again what only the oldest letters say, and then acknowledges them. It relies only on pages of higher
 // editions, so no two copies can each drop the page that the other relies on.
 func (l *keyLog) clean(ctx context.Context, size int) error {
@@ -296,7 +336,7 @@ func (l *keyLog) clean(ctx context.Context, size int) error {
 	err := l.commit(ctx, func() contents {
 		var edition uint64
 		edition, old = l.letters.oldest(size)
-		return l.keys.claimsUpTo(edition).and(l.keys.factsUpTo(edition))
+		return l.keys.upTo(edition)
 	})
 	if err != nil {
 		return err

@@ -219,6 +219,11 @@ func (s *keySet) head() (newest, whole term, edition uint64) {
 	return s.newest, s.whole, s.edition
 }
 
+// upTo returns all that needs a page up to some edition.
+func (s *keySet) upTo(edition uint64) contents {
+	return s.claimsUpTo(edition).and(s.factsUpTo(edition))
+}
+
 // claimsUpTo returns the claims that count, of those that need a page up to some edition.
 func (s *keySet) claimsUpTo(edition uint64) (c contents) {
 	s.mu.Lock()

@@ -62,7 +62,7 @@ type logMailbox struct {
 	reader  pageReader
 	writers [maxWriters]pageWriter
 	refused [maxWriters]atomic.Bool
-	room    chan struct{}             // has an element once a letter that was refused has been taken
+	room    chan struct{}             // has an element once a refused letter has been taken, or letters are lost
 	late    atomic.Bool               // such a letter has been taken since the last reading began
 	freed   atomic.Pointer[time.Time] // when a cleaning last made room
 	log     *slog.Logger

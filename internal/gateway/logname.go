@@ -117,7 +117,7 @@ func (g *Gateway) keepOwnLog(name logName) error {
 		return err
 	}
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
-	config.Undated = true
+	config.Undated, config.RolledBack = true, g.keyLog.noteRollback
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
 	writers := newLogWriters(&config, &g.config.Client)
 	if err := writers[0].open(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
@@ -78,6 +79,35 @@ func TestAGetThatIsNotToWaitSaysThatTheLogCannotBeRead(t *testing.T) {
 			got := g.call("GET", "http://localhost/v1/messages/"+path+"?wait=0", "")
 			if got.Code != http.StatusServiceUnavailable {
 				t.Errorf("got %d: %s", got.Code, got.Body)
+			}
+		})
+	}
+}
+
+// In both cases the key is pending, and the client has no message that could end the wait.
+func TestAWaitOutlastsAMessageThatTheClientLacks(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, *Gateway){
+		"AwaitsRoom": func(t *testing.T, g *Gateway) {
+			_, err := g.journal.begin(posted("a", bob, []byte("hello")))
+			check(t, err)
+		},
+		"IsSignedAnew": func(t *testing.T, g *Gateway) {
+			check(t, g.submit(posted("a", bob, []byte("hello"))))
+			first := g.client.Pending()[0]
+			takenBack := make(chan error, 1)
+			time.AfterFunc(firstPause, func() { takenBack <- g.takeBack(bob, first) })
+			t.Cleanup(func() { check(t, <-takenBack) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := open(t, offline(t))
+			prepare(t, g)
+			patience, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(5*firstPause, cancel)
+			r, err := g.await(patience, "a")
+			check(t, err)
+			if patience.Err() == nil || r.State != pending || strings.Contains(r.Reason, "withdrawn") {
+				t.Errorf("the wait ends with %v, as %s: %s", patience.Err(), r.State, r.Reason)
 			}
 		})
 	}

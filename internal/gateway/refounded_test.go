@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // refoundedReader reads in a section that has been founded again, where drains are incomplete for some time.
@@ -69,4 +70,60 @@ func TestAGatewayThatMayLackClaimsWaitsAfterARefoundingAndIsNotReady(t *testing.
 			}
 		})
 	}
+}
+
+// losePages has the mailbox lose its later half, as a rollback does. Its writers go on in new streams.
+func (u *user) losePages() {
+	u.locked(func() {
+		for _, letter := range u.letters[len(u.letters)/2:] {
+			u.sizes[letter.From] -= len(letter.Payload) + letterRoom
+			stream := letter.Message.Stream
+			u.heads[stream] = min(u.heads[stream], letter.Position.Number-1)
+		}
+		u.letters = u.letters[:len(u.letters)/2]
+	})
+}
+
+func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
+	for _, rounds := range []int{2, 40} {
+		withUser(t, 16*LeastMailbox, func(u *user) {
+			for range rounds {
+				u.use(randomKeys(100)...)
+				u.forget(20)
+			}
+			claim := []offer{{entry{Key: "claimed", Salt: 1}}}
+			u.settle(claim)
+			u.losePages()
+			_, _, edition := u.log.keys.head()
+			u.log.noteRollback(client.Rollback{})
+			// A reading would wait for the lost letters, and the gateway could be stopped meanwhile.
+			reader, began := u.log.reader, time.Now()
+			u.log.reader, u.log.wasRead = refoundedReader{reader, began.Add(time.Hour)}, false
+			for again := true; again && !u.log.keys.upTo(edition).isEmpty(); {
+				var err error
+				again, err = u.log.tidy(u.ctx)
+				u.check(err)
+			}
+			if time.Since(began) >= time.Hour {
+				t.Error("the log is restored only after a reading")
+			}
+			u.isWhole()
+			if _, stage := u.log.keys.get("claimed"); stage != claimed {
+				t.Errorf("a claim has the stage %d", stage)
+			}
+		})
+	}
+}
+
+// The gateway stops before it has written again, so no client of its has noticed.
+func TestALogIsWholeAfterARollbackThatNoWriterHasNoticed(t *testing.T) {
+	withUser(t, LeastMailbox, func(u *user) {
+		u.use("early")
+		u.use("late")
+		u.losePages()
+		u.restart()
+		u.use("next")
+		_, stage := u.log.keys.get("late")
+		knownbug.Expect(t, "LO74", "is free", knownbug.If(stage == free, "a key that was used is free"))
+	})
 }

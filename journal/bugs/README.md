@@ -17,6 +17,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA43](WA43.md): If a device was removed under 626e01b6, and another has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
 - [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
+- [LO74](LO74.md): If a rollback of its section loses part of a gateway's key log, and the gateway stops before it has written that again, or had not written that part in this run, a later loss of its state lets those keys be sent twice. (`TestALogIsWholeAfterARollbackThatNoWriterHasNoticed`)
 - [GS3](GS3.md): If a gateway's disk is lost with unsent messages that are claimed in its key log and in no backup, only plain messages that are posted again in order arrive. The keys of the others, and of those behind them, get 410. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
 - [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)

@@ -49,7 +49,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: cleaning drops claims",
-			log, "l.keys.claimsUpTo(edition).and(l.keys.factsUpTo(edition))", "l.keys.factsUpTo(edition)",
+			log, "l.keys.upTo(edition)", "l.keys.factsUpTo(edition)",
 			model, "is sent twice|is forgotten",
 		},
 		{
