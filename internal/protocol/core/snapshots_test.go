@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -80,6 +81,36 @@ func TestFreshSnapshotsLoseNoMailThatHasAReceipt(t *testing.T) {
 			}
 			if err := r.sendOnce(1); err != nil {
 				t.Errorf("the section takes no new mail: %v", err)
+			}
+		})
+	}
+}
+
+// Machines that boot together do not start at the same instant, and a section with no neighbour has nobody else to ask.
+func TestALoneSectionWaitsBrieflyForAMemberThatStartsLate(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{50 * time.Millisecond, time.Second, 2500 * time.Millisecond} {
+		t.Run(late.String(), func(t *testing.T) {
+			t.Parallel()
+			w := restoringNetwork(t, 0, 4)
+			w.run(time.Minute)
+			r := &restoring{network: w, backups: map[*node]*kv.Memory{}, tried: w.nodes, forgetful: w.nodes[:3]}
+			r.snapshot()
+			s, holder := w.writer(0), w.nodes[3]
+			w.must("the letter", w.try(s.write(1, 1000)))
+			w.run(20 * time.Second)
+			holder.machine = nil
+			r.comeBack(true)
+			for end := w.now.Add(late); w.now.Before(end); w.run(50 * time.Millisecond) {
+				for _, n := range r.forgetful {
+					if w.status(n).Stage == call.Member {
+						t.Fatal("a restored member serves before the holder has started")
+					}
+				}
+			}
+			w.start(holder)
+			if w.run(10 * time.Second); r.holding(s) != len(w.nodes) {
+				t.Errorf("%d members of 4 hold the letter", r.holding(s))
 			}
 		})
 	}

@@ -13,18 +13,24 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// lateStartWait is how long a section with no neighbour waits for its missing members, after most of it has restarted.
+// A member that boots just after the others may be the only one that was not restored. The wait spans three polls of
+// the catch-up's survey.
+const lateStartWait = 4 * time.Second
+
 // KeyCheck tells a power cut of most of a section from its restore. The members cannot, but their neighbours hold the
 // section's latest key, and the members' Deposits.
 //
 // A node that has restarted votes in no handover, and needs every member to catch up, until one of these holds:
 //
 //   - over a third of the members that it has copied had passed this check, or never needed it;
-//   - a quorum of one neighbour's members knows no later key for the section, or the section has no neighbour;
+//   - a quorum of one neighbour's members knows no later key for the section;
+//   - the section has no neighbour, and the missing members have had lateStartWait to start;
 //   - the section has made a key since the check began;
 //   - the operator has told the node to go on without itself, or the anchors' operators have ordered a rescue.
 //
-// No timer ends the wait. If a keeper shows that the disk is an old one, the neighbours' word counts only once the node
-// has caught up with all the members. A network's only member first waits for a founderCall.
+// No timer ends the wait for a neighbour. If a keeper shows that the disk is an old one, the neighbours' word counts
+// only once the node has caught up with all the members. A network's only member first waits for a founderCall.
 //
 // A neighbour's members answer as soon as they run, so sections that restart together do not wait for each other.
 // Each member starts with a different neighbour, so between them they ask all.
@@ -64,7 +70,7 @@ func (c *KeyCheck) clears(unheard quorum.Seats, vouchers int) bool {
 	if c.Passed() || vouchers >= c.Term.Roster.Witnesses() || c.overruled() {
 		return true
 	}
-	return (unheard == 0 || len(c.Atlas.Neighbours()) == 0) && !c.awaitsCall()
+	return unheard == 0 && !c.awaitsCall()
 }
 
 // prepare is for a member that is catching up. It begins to ask if it has copied enough, and is still not cleared.
@@ -171,7 +177,8 @@ func (c *KeyCheck) overruled() bool {
 func (c *KeyCheck) confirmed() bool {
 	neighbours := c.Atlas.Neighbours()
 	if len(neighbours) == 0 {
-		return !c.awaitsCall()
+		waited := c.synced || c.Env.Now.Sub(c.began).Abs() >= lateStartWait
+		return waited && !c.awaitsCall()
 	}
 	if c.synced {
 		return c.answered()
