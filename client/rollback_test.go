@@ -60,6 +60,38 @@ func (w *world) rolledBackSender(config client.Config) (c *client.Client, restor
 	return c, restore
 }
 
+func (w *world) sendToAnother(c *client.Client) *client.Sending {
+	w.Helper()
+	s, err := c.Send(w.Context(), client.IdentityOf(secretIn("010")), nil)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return s
+}
+
+// withholdAnswers has alice's members hold back some of their answers about her mail to bob, until release is called.
+func (w *world) withholdAnswers(which func(call.Event) bool) (release func()) {
+	released, toBob := make(chan struct{}), client.IdentityOf(bob()).Address()
+	withhold := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+		honest(request, func(event call.Event) {
+			if send, ok := request.(call.Send); ok && send.Messages[0].Stream.Recipient == toBob && which(event) {
+				emit(call.Waiting{})
+				<-released
+			}
+			emit(event)
+		})
+	}
+	for _, n := range w.members(alice()) {
+		w.do(func() { n.conduct = withhold })
+	}
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func isEvent[E call.Event](event call.Event) bool {
+	_, ok := event.(E)
+	return ok
+}
+
 func (w *world) arrives(s *client.Sending) {
 	w.Helper()
 	if _, err := s.Delivered(w.within(30 * time.Second)); err != nil {
@@ -112,20 +144,44 @@ func TestRollback(t *testing.T) {
 	})
 	run("AnIdleSenderThatHasSeenItInAnotherStream", func(w *world, config client.Config, told *reports) {
 		c, restore := w.rolledBackSender(config)
-		toAnother := func() *client.Sending {
-			s, err := c.Send(w.Context(), client.IdentityOf(secretIn("010")), nil)
-			if err != nil {
-				w.Fatal(err)
-			}
-			return s
-		}
-		w.arrives(toAnother())
+		w.arrives(w.sendToAnother(c))
 		restore()
-		w.isInDoubt(toAnother())
+		w.isInDoubt(w.sendToAnother(c))
 		w.send(c, "4")
 		w.arrives(w.send(c, "5"))
 		told.expect(w, "1 ", "messages 2 to 3 ")
 		w.mailboxHas("1", "4", "5")
+	})
+	run("ABusySenderThatHasSeenItInAnotherStream", func(w *world, config client.Config, told *reports) {
+		c, restore := w.rolledBackSender(config)
+		w.arrives(w.sendToAnother(c))
+		restore()
+		release := w.withholdAnswers(isEvent[call.Refused])
+		defer release()
+		seen := w.send(c, "4")
+		w.isInDoubt(w.sendToAnother(c))
+		unseen := w.send(c, "5")
+		time.Sleep(10 * time.Second)
+		release()
+		w.isInDoubt(seen)
+		w.arrives(unseen)
+		told.expect(w, "1 ", "messages 2 to 3 ")
+		w.mailboxHas("1", "5")
+	})
+	run("AWholeStreamGoesOnWhileItAwaitsAReceipt", func(w *world, config client.Config, told *reports) {
+		c := w.connected(config)
+		w.arrives(w.send(c, "1"))
+		restore := w.backUp()
+		w.arrives(w.sendToAnother(c))
+		restore()
+		release := w.withholdAnswers(isEvent[call.Delivered])
+		defer release()
+		w.send(c, "2")
+		w.isInDoubt(w.sendToAnother(c))
+		w.send(c, "3")
+		time.Sleep(2 * time.Second)
+		w.mailboxHas("1", "2", "3")
+		told.expect(w, "1 ")
 	})
 	run("ABusySender", func(w *world, config client.Config, told *reports) {
 		c, restore := w.rolledBackSender(config)

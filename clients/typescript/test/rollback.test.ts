@@ -1,12 +1,15 @@
 // A network of four real nodes whose disks are all put back to a backup.
 
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { cp, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { framed } from "../src/api.js";
 import { Client, Identity, memoryStore, type Options, parseNetwork, RollbackError } from "../src/index.js";
 import type { Word } from "../src/mail.js";
+import { Send, toProto } from "../src/proto.js";
 import { Heads, Shortfalls } from "../src/rollback.js";
 import { zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
@@ -61,6 +64,45 @@ test("clients report that their network is rolled back, and go on", { timeout: 6
   await bob.flush();
   assert.deepEqual(reports.slice(3), ["bob 2-3", "bob 2-3", "bob 2-3"]);
   while ((await bob.mailbox()).unread.length > 0) await sleep(100); // what is left of the old streams leaves too
+});
+
+test("once a stream is found rolled back, another shows no message that can still move", { timeout: 600_000 }, async (t) => {
+  const local = await startNetwork(4);
+  const clients: Client[] = [];
+  t.after(() => Promise.all(clients.map((client) => client.close())).finally(local.stop));
+  const [network, live, backup] = [parseNetwork(local.file), join(local.dir, "network"), join(local.dir, "backup")];
+  while (clients.length < 2) clients.push(await Client.open({ network, identity: new Identity(), onTrouble: () => {} }));
+  const [sender, bob] = clients as [Client, Client];
+  const [toBob, toAnother] = [`${bob.identity}`, `${new Identity()}`];
+  await local.whileDown(() => cp(live, backup, { recursive: true, filter: (path) => !path.endsWith(".sock") }));
+  await Promise.all([sender.send(toBob, "1"), sender.send(toAnother, "1")]);
+  await local.whileDown(() => rm(live, { recursive: true }).then(() => cp(backup, live, { recursive: true })));
+
+  // Calls with bob's mail are told to wait, until the test lets them fail. The sender then calls further members.
+  const passOn = globalThis.fetch;
+  const calls = new EventEmitter();
+  let waiting = true;
+  t.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    const isForBob = url.endsWith("/Send") && Buffer.from(request.body as Uint8Array).includes(bob.identity.address, 0, "hex");
+    if (!waiting || !isForBob) return passOn(url, request);
+    calls.emit("call");
+    return new Response(new ReadableStream({
+      start(to) {
+        to.enqueue(framed(toProto(Send.response, { waiting: {} })));
+        calls.once("release", () => to.error(new Error("the connection broke")));
+      },
+    }));
+  });
+  const seen = assert.rejects(sender.send(toBob, "2"), /may have arrived.*rolled back/);
+  await once(calls, "call");
+  await assert.rejects(sender.send(toAnother, "2"), /may have arrived.*rolled back/);
+  const unseen = sender.send(toBob, "3");
+  await once(calls, "call");
+  await once(calls, "call");
+  waiting = false;
+  calls.emit("release");
+  await Promise.all([seen, unseen]);
+  assert.deepEqual(await drain(bob), ["3"]);
 });
 
 test("a message that no quorum has confirmed is lost only once nobody has held it for 30 s, across restarts", async (t) => {

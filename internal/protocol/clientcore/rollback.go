@@ -149,23 +149,34 @@ func (k *courier) noteGap(from *member) {
 	if !slices.Contains(k.gaps, from) {
 		k.gaps = append(k.gaps, from)
 	}
-	if len(k.gaps) >= k.m.section.witnesses() {
-		k.gaps = nil
-		k.askHead()
+	k.checkHead()
+}
+
+// showable returns the last message that nodes may see. Once another stream has been found rolled back, a stream keeps
+// back the messages that can still move, until a receipt or a quorum shows that the stream is whole.
+func (k *courier) showable() uint64 {
+	if k.outlasted >= k.m.rollbacks || k.receipted().number == 0 {
+		return k.released()
 	}
+	return min(k.released(), k.delivered.Number+uint64(k.doubtful()))
 }
 
-// mayBeLost reports whether another stream has been found rolled back since this one was last known to be whole.
-// This one then asks before it shows its next message, which can still move.
-func (k *courier) mayBeLost() bool {
-	return k.outlasted < k.m.rollbacks && k.receipted().number > 0 && k.doubtful() == 0
-}
+// mayMend reports whether a doubtful message is yet to be offered again. Members that refuse it for a gap ask the
+// recipient's section, which mends an outbox that alone has forgotten.
+func (k *courier) mayMend() bool { return k.settled() < k.delivered.Number+uint64(k.doubtful()) }
 
-// askHead finds out whether a gap that over a third have refused the stream for is a rollback. The courier goes on meanwhile.
-// Those refusals have had the members ask the recipient's section, which mends an outbox that alone has forgotten.
-func (k *courier) askHead() {
+// checkHead asks whether the stream has been rolled back, if over a third have refused it for a gap, or if it keeps
+// messages back. The courier goes on meanwhile.
+func (k *courier) checkHead() {
 	own := k.receipted()
 	if k.askingHead || own.number == 0 {
+		return
+	}
+	refused := len(k.gaps) > 0 && len(k.gaps) >= k.m.section.witnesses()
+	mending := k.lacked == own.number && k.mayMend()
+	if refused {
+		k.gaps = nil
+	} else if mending || k.showable() == k.released() {
 		return
 	}
 	k.askingHead = true
@@ -178,9 +189,16 @@ func (k *courier) askHead() {
 			return said.settled(0, own.number)
 		}
 	}, func() {
-		k.askingHead, k.outlasted = false, rollbacks
+		k.askingHead = false
 		k.nudge()
-		if k.receipted() == own && k.reportLoss(said, 0, own) {
+		_, lost := said.lost(0, own.number)
+		switch {
+		case !lost || k.receipted() != own:
+			k.outlasted, k.lacked = max(k.outlasted, rollbacks), 0
+		case !refused && k.mayMend():
+			k.lacked = own.number
+		default:
+			k.reportLoss(said, 0, own)
 			k.leaveLost()
 		}
 	})

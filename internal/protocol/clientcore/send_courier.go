@@ -72,6 +72,7 @@ type courier struct {
 	paired          bool      // the member before was silent, so the next is called along with this one
 	began           time.Time // its present wait, which any progress ends
 	askingHead      bool      // of its outbox, which may have been rolled back
+	lacked          uint64    // the last message with a receipt, if a quorum has said that the outbox ends before it
 	place           place     // in the sender's window
 	since           time.Time // orders it while it is queueing, or aside
 	scatters        bool      // it does not begin with the nearest members
@@ -147,13 +148,11 @@ func (k *courier) run() {
 
 // step does the next thing that is due, and returns when to look again.
 func (k *courier) step(now time.Time) time.Time {
+	k.checkHead()
 	r := k.route
 	switch {
 	case r != nil:
-	case k.settled() >= k.released():
-		return now.Add(nothingDue)
-	case k.mayBeLost():
-		k.askHead()
+	case k.settled() >= k.showable():
 		return now.Add(nothingDue)
 	case now.Before(k.resumeAt):
 		return k.resumeAt
@@ -418,7 +417,7 @@ func (k *courier) setRoute(m *member) {
 // apart from the rest, so that a refusal cannot keep them from their receipts,
 // and while one stands a single message is enough to ask again.
 func (k *courier) nextBatch(r *route) []queued {
-	last := min(k.released(), k.settled()+mail.Window)
+	last := min(k.showable(), k.settled()+mail.Window)
 	if k.doubted {
 		last = min(last, k.settled()+1)
 	} else if r.offered < k.accepted {
