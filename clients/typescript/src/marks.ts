@@ -263,7 +263,7 @@ export interface Past {
 const rankOf = ({ top }: Word["past"]): bigint => top?.rank ?? 0n;
 
 /** Finds what a quorum says of a sender's streams, each member once all that it held when first asked has a receipt. */
-export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, "signed">): Tally<Past> {
+export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, "signed">, further = false): Tally<Past> {
   const first = new Map<Hex, Word>();
   const said = new Map<Hex, Word["past"]>();
   return (from, word) => {
@@ -271,8 +271,9 @@ export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, 
     if (!history.signed(past.top)) return undefined;
     // Words may be passed on in any order. One with a lower rank is older, and what a later one has cleared is not in it.
     if (!first.has(from) || rankOf(past) < rankOf(first.get(from)!.past)) first.set(from, word);
+    const earlier = further ? [] : first.get(from)!.pending; // the question before a further one has waited for those
     // If a member holds this very message, a copy of the store has given it a rank, and others may count on that.
-    const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || first.get(from)!.pending.some((then) => then.nonce === nonce && released < then.head));
+    const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || earlier.some((then) => then.nonce === nonce && released < then.head));
     if (owes) said.delete(from);
     else said.set(from, past);
     const ranks = [...said.values()].filter(({ own }) => own === past.own).map(rankOf);
@@ -319,10 +320,10 @@ function askOutboxes<T>(section: Section, identity: Identity, places: Place[], n
 }
 
 /** Learns what comes before the message after the first of some places, and for each place whether the section has lost it. */
-export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal, limits?: Limits) {
+export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal, limits?: Limits, further = false) {
   const floor = history.known ? 0n : history.tick();
   return askOutboxes(section, identity, places, (roster) => {
-    const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history)];
+    const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history, further)];
     return (from, word) => (learn(from, word), tally(from, word));
   }, floor, signal, limits);
 }

@@ -31,6 +31,14 @@ test("a rank needs a quorum whose earlier mail has its receipts", () => {
   assert.deepEqual(tally("g", holding(3n, 8n)), { top: 2n, unanimous: false, own: false }); // what came later is another client's
 });
 
+test("a further question about a rank waits only for a member that holds the message itself", () => {
+  const tally = tallyPast(roster, streamOf(9), history, true);
+  const holding = (stream: number) => saying({ past: topOf(2n), pending: [{ nonce: streamOf(stream).nonce, released: 0n, head: 1n }] });
+  for (const member of "abcd") assert.equal(tally(member, holding(1)), undefined);
+  assert.equal(tally("e", holding(9)), undefined);
+  assert.deepEqual(tally("f", holding(1)), { top: 2n, unanimous: true, own: false });
+});
+
 test("a third can neither clear a rank that is too low, nor fail one that is high enough", () => {
   const outcome = (ranks: number[]) => {
     const tally = tallyCleared(roster, 5n, ["aa", "bb"]);

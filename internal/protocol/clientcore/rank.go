@@ -135,7 +135,8 @@ func (s *Stream) askRank(ask rankRequest) {
 	var said *heads
 	newTally := func(roster quorum.Roster) tally {
 		others, said = s.newPastTally(roster), newHeads(roster, len(asked))
-		if ask.above == 0 {
+		others.further = ask.above != 0
+		if !others.further {
 			ask.covered = s.cover()
 		}
 		return func(from quorum.PublicKey, word *call.Word) bool {
@@ -175,6 +176,7 @@ type pastTally struct {
 	said        map[quorum.PublicKey]call.Past // by those who owe none of what they held then
 	signed      map[mail.SignedRank]bool
 	own, agreed bool
+	further     bool // an earlier question has waited for the other streams, so only this stream's message matters
 	waited      bool // some member has named mail without a receipt
 }
 
@@ -197,7 +199,7 @@ func (t *pastTally) add(from quorum.PublicKey, answer *call.Word) {
 	}
 	// If a member holds this very message, a copy of the records has given it a rank, and others may count on that.
 	owes := func(now call.Span) bool {
-		return now.Nonce == name.Nonce || slices.ContainsFunc(t.first[from].Pending, func(then call.Span) bool {
+		return now.Nonce == name.Nonce || !t.further && slices.ContainsFunc(t.first[from].Pending, func(then call.Span) bool {
 			return then.Nonce == now.Nonce && now.Released < then.Head
 		})
 	}
