@@ -68,6 +68,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HG57](HG57.md): If two sections hold no live key of each other, their mail waits while the anchors and one of the two ways between them are down. (`TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore`)
 - [HG86](HG86.md): Mail that a section with founders accepted under 626e01b6 waits after the upgrade until that section has a quorum. Nothing is lost. (`TestMailAcceptedOnAFoundersSumLeavesWithoutAQuorum`)
 - [HG100](HG100.md): If a section has lost accepted mail, and only one holder returns, some of that mail can take a minute to arrive. Nothing is lost. (`TestAHolderWithoutASeatHandsAllBack`)
+- [HG113](HG113.md): For up to 30 s after an overload has ended, each silent member can hold up a Go client's question about a rank by 15 s, so mail can take over 30 s. Nothing is lost. (`TestAQuestionReachesAnHonestMemberInTimeAfterAnOverload`)
 - [RB9](RB9.md): If over half of a recipient's section loses mail, and after a long outage at most a third of the sender's section remembers its receipt, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAGapIsPassedThoughFewRememberTheReceipt`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
 - [SD4](SD4.md): If hostile members lead three handovers in a row, and only renew the key, a newcomer waits another ten minutes. No mail waits for that. (`TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch`)

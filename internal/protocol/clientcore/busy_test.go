@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
@@ -89,6 +91,23 @@ func TestAClientThatHoldsTheWordOnlySends(t *testing.T) {
 	if r.wait(2 * time.Second); r.callsOf("Receipt", before) == 0 || r.callsOf("Read", before) == 0 {
 		t.Errorf("once the word had run out, it made the calls %v", r.trace[before:])
 	}
+}
+
+// The overload ends just after the word is signed. The first members that the question reaches are hostile, and silent.
+func TestAQuestionReachesAnHonestMemberInTimeAfterAnOverload(t *testing.T) {
+	r := newBusyRig(t, time.Second)
+	r.backlog(0, 1)
+	r.run(time.Second, saying(call.Waiting{Busy: r.word(witnesses)}))
+	to, start := address.Address{1}, r.now
+	r.submitOrdered(to)
+	for each, _ := r.questionsAbout(); each[to] <= liars; each, _ = r.questionsAbout() {
+		if r.wait(time.Second); r.now.Sub(start) > 5*time.Minute {
+			t.Fatal("the question never reaches an honest member")
+		}
+	}
+	took := r.now.Sub(start)
+	late := knownbug.If(took > 30*time.Second, "it takes %v to reach an honest member", took)
+	knownbug.Expect(t, "HG113", "an honest member", late)
 }
 
 func TestABacklogStaysAtHomeWhileTheSectionIsBusy(t *testing.T) {
