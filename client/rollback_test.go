@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -314,5 +315,15 @@ func TestRollback(t *testing.T) {
 		w.delivered(w.send(c, "4"), time.Minute)
 		told.expect(w)
 		w.mailboxHas("1", "2", "3", "4")
+	})
+}
+
+// A quorum checks the message's rank before any node sees the message, and could have said then that its stream is lost.
+func TestMailSavedAfterARollbackArrives(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c, restore := w.rolledBackSender(client.Config{Secret: alice(), RolledBack: func(client.Rollback) {}})
+		restore()
+		_, err := w.send(c, "4").Delivered(w.within(30 * time.Second))
+		knownbug.Expect(w.T, "WA79", "has lost the message's stream", err)
 	})
 }

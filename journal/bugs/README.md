@@ -11,6 +11,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source does not return it promptly. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
+- [WA79](WA79.md): A message that is saved after its sender's section was restored, and before its client has noticed, can be given up as "may have arrived". Its sender is told. (`TestMailSavedAfterARollbackArrives`)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA53](WA53.md): Mail that is discarded while a slow reader has it in hand is counted as missed, and is still read. The false count can hide a later loss from that reader, but not from a drain. (`TestMailThatIsStillYieldedIsNotMissed`)

@@ -1,6 +1,6 @@
 # WA76. A sender that knew of a rollback showed new mail in a lost stream, and then gave it up
 
-State: fixed.
+State: fixed. Mail that leaves before the client knows is [WA79](WA79.md).
 
 **Found by.** `make everyday ONLY=restore-all-then-restart`.
 
