@@ -51,3 +51,8 @@ The race detector caught a test that extended a branch of the chain without its 
 `TestAnIdleClientBesideAnotherIsSmallAndHasNoGoroutine` failed in one run of `make test`, with 1,066 bytes against its 1,024. Run alone, it failed every time: the client had grown to 1,051 bytes.
 It had passed only because what earlier tests left in pools was freed between its two weighings. It now collects twice before each.
 The client lost a second pointer to its network, a logger of its own and some padding. It takes 991 to 1,000 bytes, in 300 runs under the race detector.
+
+## `TestTheAnchorsAreReplacedUnderLoad`
+
+It ran `status` just after a newcomer had become a reserve, and once met the handover that seats it. A member signs nothing then, so `status` rightly exited with 7.
+The test now asks again while the node says that it is handing over, and still demands exit code 0 and the same words.

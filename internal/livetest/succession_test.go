@@ -116,6 +116,20 @@ func (l *live) word(args ...string) string {
 	return strings.TrimSpace(out)
 }
 
+// statusOutsideHandovers runs `status`, which must pass. It asks again only while the node hands over, and so signs nothing.
+func (l *live) statusOutsideHandovers(url string) string {
+	l.Helper()
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		out, err := l.command("lanternet", "status", "--node", url).Output()
+		if err == nil {
+			return string(out)
+		}
+		if !strings.Contains(string(out), "is handing over") || l.ctx.Err() != nil {
+			l.Fatalf("lanternet status: %v\n%s", err, out)
+		}
+	}
+}
+
 // signed drafts a revision of a network file, and has some offline keys sign it.
 func (l *live) signed(draft, from string, keys []string, flags ...string) string {
 	l.lanternet(0, "", append([]string{"network", "revise", "--network", from, "--file", draft}, flags...)...)
@@ -173,7 +187,7 @@ func TestTheAnchorsAreReplacedUnderLoad(t *testing.T) {
 
 	// The retired key makes a rival, which is reported. The next revision is taken all the same, and cannot be taken back.
 	l.lanternet(5, "", "network", "publish", l.signed("rival.json", founding, []string{oldKey}), "--node", door)
-	l.contains(l.word("status", "--node", door), "a second revision 2", "revision 2, until")
+	l.contains(l.statusOutsideHandovers(door), "a second revision 2", "revision 2, until")
 	l.word("network", "publish", l.signed("third.json", revised, []string{"a.key", "b.key"}), "--node", door)
 	l.lanternet(4, "", "network", "publish", second, "--node", door)
 	l.skipsNothing(door, revised)
