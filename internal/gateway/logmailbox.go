@@ -32,8 +32,9 @@ const (
 var (
 	errLogFull = errors.New("the network has no room for more of the gateway's keys; " +
 		"delete those that you are done with, or else start the gateway with a higher --key-log")
-	errLogUnread  = errors.New("the gateway cannot read its keys, and sends nothing until it has")
-	errNotWritten = errors.New("the pages may not have been written")
+	errLogUnread    = errors.New("the gateway cannot read its keys, and sends nothing until it has")
+	errLogUnwritten = errors.New("the gateway cannot write its keys, and sends nothing until it has")
+	errNotWritten   = errors.New("the pages may not have been written")
 )
 
 // pageReader and pageWriter are what the log needs of its clients. Tests give it a mailbox in memory.
@@ -67,7 +68,7 @@ type logMailbox struct {
 	freed   atomic.Pointer[time.Time] // when a cleaning last made room
 	log     *slog.Logger
 	former  formerUses
-	// unreadable is why the reading that is under way has not ended, or nil.
+	// unreadable is why the reading or writing that is under way has not ended, or nil. No reading begins meanwhile.
 	unreadable atomic.Pointer[error]
 
 	wasRead bool // some drain has been complete
@@ -238,6 +239,7 @@ func (m *logMailbox) post(ctx context.Context, writer pageWriter, pages []page) 
 
 // await waits for a letter's receipt, or until the mailbox refuses it.
 func (m *logMailbox) await(ctx context.Context, letter posting) (client.Delivery, error) {
+	defer m.unreadable.Store(nil)
 	for waited := refusalPoll; ; waited += refusalPoll {
 		patience, cancel := context.WithTimeoutCause(ctx, refusalPoll, errNoReceiptYet)
 		delivery, err := letter.Delivered(patience)
@@ -246,7 +248,8 @@ func (m *logMailbox) await(ctx context.Context, letter posting) (client.Delivery
 			return delivery, err
 		}
 		if waited%defaultWait == 0 {
-			m.log.Warn("the gateway cannot write its keys, and sends nothing until it has", "reason", err)
+			m.log.Warn(errLogUnwritten.Error(), "reason", err)
+			m.unreadable.Store(new(fmt.Errorf("%w: %w", errLogUnwritten, err)))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
@@ -111,4 +112,46 @@ func TestAWaitOutlastsAMessageThatTheClientLacks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowPosting has its receipt once it is closed.
+type slowPosting chan struct{}
+
+func (p slowPosting) Delivered(ctx context.Context) (client.Delivery, error) {
+	select {
+	case <-p:
+		return client.Delivery{}, nil
+	case <-ctx.Done():
+		return client.Delivery{}, context.Cause(ctx)
+	}
+}
+
+func TestAGatewayThatCannotWriteItsLogIsNotReady(t *testing.T) {
+	withUser(t, LeastMailbox, func(u *user) {
+		page, done := make(slowPosting), make(chan error)
+		go func() {
+			_, err := u.log.await(u.ctx, page)
+			done <- err
+		}()
+		time.Sleep(defaultWait + time.Second)
+		if why := u.log.unreadable.Load(); why == nil {
+			t.Error("it gives no reason")
+		} else if err := (&Gateway{keeper: &keeper{keyLog: u.log}}).checkReady(); !errors.Is(err, errLogUnwritten) {
+			t.Errorf("its readiness is %v", err)
+		}
+		close(page)
+		if u.check(<-done); u.log.unreadable.Load() != nil {
+			t.Error("it still says that it cannot write")
+		}
+	})
+}
+
+// Only the journal has the delivery, as after a restart, and no node answers.
+func TestAGatewayThatRestartsInAnOutageGivesItsReceipts(t *testing.T) {
+	g := open(t, offline(t))
+	g.expect(t, http.StatusAccepted, "POST", "hello")
+	g.end(delivered)
+	g.reread = func(context.Context) error { return problem{errLogUnread, http.StatusServiceUnavailable} }
+	status := g.call("GET", "http://localhost/v1/messages/a?wait=0", "").Code
+	knownbug.Expect(t, "HG117", "gives 503", knownbug.If(status != http.StatusOK, "the key gives %d", status))
 }

@@ -23,7 +23,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 - [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
-- [WA56](WA56.md): A gateway that cannot read its key log within 5 s still gives the receipt of a key that another copy has deleted. Nothing is sent twice. (`TestAGatewayThatIsCutOffKnowsOfDeletions`)
+- [WA56](WA56.md): A gateway that cannot read its key log within 5 s, as when it is cut off or two busy copies compete, still gives the receipt of a key that another copy has deleted. Nothing is sent twice. (`TestAGatewayThatIsCutOffKnowsOfDeletions`)
 - [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late in a stream that has had a receipt, or from a sender that opened over a thousand streams that day. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
 - [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
 
@@ -48,6 +48,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## A client stops
 
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
+- [HG117](HG117.md): A gateway that restarts while its key log cannot be read gives no receipt until it can. Nothing is lost. No fix has been tried. (`TestAGatewayThatRestartsInAnOutageGivesItsReceipts`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
 
 ## A node stays down or out
