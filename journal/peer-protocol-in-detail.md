@@ -581,7 +581,7 @@ No copying gives a member back a vote that a coordinator keeps, a lock or a seal
 | Message | Says |
 |---|---|
 | `Marked` | A **mark**: a time, the sender's run, and a tag that only the sender can make. It is on the sender's disk before it leaves. Every promise to a fellow has one, and so has every probe, and a member that seals sends one to all. A fellow shows the last in its `Contents`, and sends it back when one of another run comes. |
-| `Renew` | A member has forgotten what it signed under this key, and asks for the next, with its signature. Each fellow grants it that four times in a `renewal`, and passes the request on, so that all count it. |
+| `Renew` | A member has forgotten what it signed under this key, and asks for the next, with its signature. Each fellow grants it that four times in a row, and then once in each quarter of a `renewal`, and passes the request on, so that all count it. |
 | `Bequest` | An evicted member offers its mail to the members of a later key, or one of those has all the unread mail in it, but for the inboxes that it lists as `Left`. |
 | `Recertify`, `Recertified` | Asks a source, in a `Packet`, to sign again for a position that it holds or has delivered, or for as much of a forked stream as is certain; and that certificate. With `Doubt` it goes to every member, and asks only for a denial. Sent to a destination, it asks for a new receipt for the head, if that has reached the position. If the head is hearsay, the receipt is for as much as is witnessed or acknowledged. |
 | `Disowned` | One member's word on what its outbox has in that position's place. If a quorum have a rival, the asker drops that much of an inbox's hearsay, once it has a live certificate for the rest. If a quorum cannot sign for mail that was offered, the asker leaves that. |

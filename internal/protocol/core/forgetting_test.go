@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -114,6 +116,26 @@ func TestAMemberCannotHaveTheKeyRenewedMoreOftenThroughAnAccomplice(t *testing.T
 	if renewals := w.status(w.nodes[0]).Ref.Generation - first.Generation; renewals < 1 || renewals > 5 {
 		t.Errorf("there were %d renewals", renewals)
 	}
+}
+
+func TestAMemberServesSoonAfterItsFifthEmptyDisk(t *testing.T) {
+	t.Parallel()
+	params := chain.DefaultParams()
+	params.MinSeats = 4 // so that the member cannot be evicted, and join again
+	w := restoringNetworkWith(t, 0, 4, params)
+	n := w.nodes[3]
+	for i := range 5 {
+		if stage := w.status(n).Stage; stage != call.Member {
+			t.Fatalf("after %d empty disks it is %s", i, stage)
+		}
+		w.wipe(n)
+		w.run(time.Minute)
+	}
+	stage := w.status(n).Stage
+	knownbug.Expect(t, "HG115", "after a minute it is", knownbug.If(stage != call.Member, "after a minute it is %s", stage))
+	w.run(w.Network.Params.Renewal / 4)
+	w.nodes[2].machine = nil
+	w.must("a letter that needs its vote", w.sendOnce(0))
 }
 
 // plea is a member's request for a new key.

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -136,5 +137,16 @@ func TestAMemberIsGrantedFourRenewalsAnInterval(t *testing.T) {
 	n.Env.Now = n.Env.Now.Add(n.Env.Net.Params.Renewal)
 	if !ask(asker) {
 		t.Error("it is refused in the next interval")
+	}
+	var grants []int
+	for step := range 24 { // of an eighth of the interval
+		n.Term.Ref.ID[0]++
+		if ask(asker) {
+			grants = append(grants, step)
+		}
+		n.Env.Now = n.Env.Now.Add(n.Env.Net.Params.Renewal / 8)
+	}
+	if want := []int{0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22}; !slices.Equal(grants, want) {
+		t.Errorf("a member that keeps asking is granted a key at the steps %v", grants)
 	}
 }

@@ -2,17 +2,17 @@ package recovery
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/term"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// maxRenewals is how often in one renewal interval a member is granted a new key.
+// maxRenewals is how many new keys a member is granted in a row, and how many it earns back in one renewal interval.
 // A hostile member could ask without end, and each handover pauses the mail.
 const maxRenewals = 4
 
@@ -28,8 +28,8 @@ type Renewals struct {
 
 // granted is what one member has been granted.
 type granted struct {
-	key   chain.Ref   // the last that it has asked to have renewed
-	times []time.Time // within the last renewal interval
+	key  chain.Ref // the last that it has asked to have renewed
+	full time.Time // when it will have earned back all that it has been granted
 }
 
 func (r *Renewals) begin() { r.requested, r.wanted = false, false }
@@ -57,16 +57,16 @@ func (r *Renewals) Grant(from quorum.PublicKey, request *peer.Renew) bool {
 	if !t.Roster.Has(from) || !t.Roster.Has(request.Node) || g.key == t.Ref {
 		return false
 	}
-	old := func(at time.Time) bool { return r.env.Now.Sub(at) >= r.env.Net.Params.Renewal }
-	g.times = slices.DeleteFunc(g.times, old)
-	if len(g.times) >= maxRenewals {
+	interval := r.env.Net.Params.Renewal
+	full := timer.Later(g.full, r.env.Now).Add(interval / maxRenewals)
+	if full.Sub(r.env.Now) > interval {
 		return false
 	}
 	if !r.env.Net.Signed(request.Node, request.Digest(r.env.Net), request.Signature) {
 		r.env.Reject("request for a new key", errors.New("its signature is false"))
 		return false
 	}
-	g.key, g.times, r.wanted = t.Ref, append(g.times, r.env.Now), true
+	g.key, g.full, r.wanted = t.Ref, full, true
 	r.env.SendAll(t.Members, request) // also if it has been passed on, since an accomplice may have told only a few
 	return true
 }
