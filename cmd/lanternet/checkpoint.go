@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,8 @@ section with it, unless you give --few. A node's answer is not signed, so each m
 be on this machine, at the end of an SSH tunnel, or behind HTTPS.
 
 If several anchors must sign, the signatures so far are saved in --file. Take it
-to the next anchor's machine, and run the same command there.`
+to the next anchor's machine, and run the same command there. Signatures count for
+one key only, so all must sign before it expires or is replaced.`
 
 type checkpointRun struct {
 	*app
@@ -101,26 +103,36 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	if err := c.confirm(reports, drafts); err != nil {
 		return err
 	}
-	if err := c.sign(network, drafts); err != nil {
+	others, err := c.adopt(drafts)
+	if err != nil {
 		return err
 	}
-	unfinished := false
+	if err := signAsAnchors(network, c.dir, c.keys, drafts); err != nil {
+		return err
+	}
+	var delivered []chain.Ref
 	for _, draft := range drafts {
 		point, missing := draft.Checkpoint(network)
 		result := checkpointResult{Key: draft.Key.String(), Missing: missing}
-		if missing > 0 {
-			unfinished = true
-		} else if result.Taken, err = reports.Deliver(ctx, transport, point); err != nil {
-			return err
+		if missing == 0 {
+			if result.Taken, err = reports.Deliver(ctx, transport, point); err != nil {
+				return err
+			}
+			delivered = append(delivered, draft.Key)
 		}
 		if err := c.print(result, result.write); err != nil {
 			return err
 		}
 	}
-	if !unfinished {
-		return nil
+	if len(delivered) < len(drafts) {
+		return c.save(network, append(drafts, others...))
 	}
-	return c.save(drafts)
+	if key, expired := checkpoint.Ask(ctx, transport, c.urls).Expired(delivered); expired {
+		return fail(exitUnhealthy, fmt.Errorf("key %v has expired, so its section is still stopped", key),
+			"it now agrees on a renewal; have the anchors sign that within %s, or run `lanternet rescue`, which allows a day",
+			span(network.Params.Lifetime))
+	}
+	return nil
 }
 
 func (r checkpointResult) write(w io.Writer) {
@@ -144,20 +156,31 @@ func (c *checkpointRun) confirm(reports checkpoint.Reports, drafts []*checkpoint
 	return c.agree(c.yes, "Everyone will believe a checkpoint, and it cannot be withdrawn. Sign?")
 }
 
-// sign gives the drafts the signatures from the file, and then this machine's.
-func (c *checkpointRun) sign(network *chain.Network, drafts []*checkpoint.Draft) error {
+// adopt gives the drafts the signatures from the file, and returns the file's drafts for other keys.
+// It tells the operator if a section's signatures start afresh.
+func (c *checkpointRun) adopt(drafts []*checkpoint.Draft) (others []*checkpoint.Draft, err error) {
 	var earlier []checkpoint.Draft
 	file, err := textfile.Read(c.file)
 	if err == nil {
 		err = json.Unmarshal(file, &earlier)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", c.file, err)
+		return nil, fmt.Errorf("%s: %w", c.file, err)
+	}
+	for _, old := range earlier {
+		if !slices.ContainsFunc(drafts, func(d *checkpoint.Draft) bool { return d.Key == old.Key }) {
+			others = append(others, &old)
+		}
 	}
 	for _, draft := range drafts {
 		draft.Adopt(earlier)
+		i := slices.IndexFunc(others, func(d *checkpoint.Draft) bool { return d.Key.Prefix.Overlaps(draft.Key.Prefix) })
+		if i >= 0 && len(draft.Signatures) == 0 {
+			fmt.Fprintf(c.stderr, "%s has signatures for key %v, which do not count for key %v: those anchors must sign again\n",
+				c.file, others[i].Key, draft.Key)
+		}
 	}
-	return signAsAnchors(network, c.dir, c.keys, drafts)
+	return others, nil
 }
 
 // signAsAnchors signs with the keys in some files, or else with the anchor's key in a directory.
@@ -179,7 +202,7 @@ func signAsAnchors(network *chain.Network, dir string, keys []string, drafts []*
 	return nil
 }
 
-func (c *checkpointRun) save(drafts []*checkpoint.Draft) error {
+func (c *checkpointRun) save(network *chain.Network, drafts []*checkpoint.Draft) error {
 	file, err := json.MarshalIndent(drafts, "", "  ")
 	if err == nil {
 		err = os.WriteFile(c.file, append(file, '\n'), 0o644)
@@ -187,5 +210,8 @@ func (c *checkpointRun) save(drafts []*checkpoint.Draft) error {
 	if err != nil {
 		return err
 	}
-	return fail(exitUnhealthy, errors.New("more anchors must sign"), "take %s to another anchor's machine, and run this command there", c.file)
+	return fail(exitUnhealthy, errors.New("more anchors must sign"),
+		"take %s to another anchor's machine, and run this command there; a renewal expires %s after it was agreed, "+
+			"and a running section replaces its present key at least every %s",
+		c.file, span(network.Params.Lifetime), span(network.Params.Renewal))
 }

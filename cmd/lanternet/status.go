@@ -92,6 +92,10 @@ func (a *app) statusCommand() *cobra.Command {
 				hint = "its disk may be an old one, and those that it waits for may hold what it lacks, so bring them back; " +
 					"only if they are gone for good, or the disk is surely current, restart it with --without for each"
 			}
+			if lostDisks(&status) {
+				hint = "start any that it waits for from its current disk; if those disks are gone for good, " +
+					"ask the anchors' operators for `lanternet rescue`, or restart it with --without for each"
+			}
 			if len(report.WaitsFor) > 0 && status.Stage == call.Sealed {
 				hint = "the handover needs the reports of those that it waits for, so bring them back; " +
 					"only if they are gone for good, restart the members with --without for each"
@@ -140,11 +144,20 @@ func describe(s *call.Status, now time.Time) *statusReport {
 	return r
 }
 
+// lostDisks reports whether a node has heard all its fellows, and a quorum of them know that their disks were rolled back.
+// Only then is a node among those that it waits for while it catches up.
+func lostDisks(s *call.Status) bool {
+	return s.Stage == call.CatchingUp && len(s.Awaited) >= s.Key.Roster.Quorum() && slices.Contains(s.Awaited, s.Node.Key)
+}
+
 func verdict(s *call.Status) string {
 	if s.Stalled > 0 {
 		return fmt.Sprintf("its disk has stalled for %s, so it counts as down", span(s.Stalled))
 	}
 	section := fmt.Sprintf("section %v (%s)", s.Ref.Prefix, count(len(s.Census.Members), "member"))
+	if lostDisks(s) {
+		return fmt.Sprintf("%s has stopped: a quorum, with this node, has old or empty disks, and waits for the current ones", section)
+	}
 	if headcount := s.Headcount(); headcount.Short() && s.Stage != call.Expired {
 		return fmt.Sprintf("section %v has no quorum, or this node is cut off from it: %v", s.Ref.Prefix, headcount)
 	}

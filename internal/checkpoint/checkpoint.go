@@ -208,6 +208,19 @@ func (r Reports) Source(trusted []string, key chain.Ref) (url string, renewal bo
 	return "", false
 }
 
+// Expired returns a key of those delivered that a node holds and cannot use, unless its renewal was delivered too.
+// The reports must be from after the delivery, since a node does not tell how old a renewal is until it holds that key.
+func (r Reports) Expired(delivered []chain.Ref) (chain.Ref, bool) {
+	for _, url := range slices.Sorted(maps.Keys(r)) {
+		status := r[url]
+		renewed := status.Renewal != nil && slices.Contains(delivered, *status.Renewal)
+		if status.Stage == call.Expired && slices.Contains(delivered, status.Ref) && !renewed {
+			return status.Ref, true
+		}
+	}
+	return chain.Ref{}, false
+}
+
 // Private reports whether nobody on the way to a node can answer in its stead: it is on this machine, or behind TLS.
 func Private(node string) bool {
 	if !strings.Contains(node, "://") {
