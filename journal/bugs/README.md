@@ -48,6 +48,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
+- [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [HG117](HG117.md): A gateway that restarts while its key log cannot be read gives no receipt until it can. Nothing is lost. No fix has been tried. (`TestAGatewayThatRestartsInAnOutageGivesItsReceipts`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
@@ -70,6 +71,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Late mail
 
 - [HG57](HG57.md): If two sections hold no live key of each other, their mail waits while the anchors and one of the two ways between them are down. (`TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore`)
+- [HG118](HG118.md): If the mail that fills the disks of a section is read bit by bit, the section can refuse new mail for two minutes after all is read. Nothing is lost. (`TestFullDisksHaveRoomSoonAfterMailIsReadBitByBit`)
 - [HG86](HG86.md): Mail that a section with founders accepted under 626e01b6 waits after the upgrade until that section has a quorum. Nothing is lost. (`TestMailAcceptedOnAFoundersSumLeavesWithoutAQuorum`)
 - [HG100](HG100.md): If a section has lost accepted mail, and only one holder returns, some of that mail can take a minute to arrive. Nothing is lost. (`TestAHolderWithoutASeatHandsAllBack`)
 - [HG113](HG113.md): For up to 30 s after an overload has ended, each silent member can hold up a Go client's question about a rank by 15 s, so mail can take over 30 s. Nothing is lost. (`TestAQuestionReachesAnHonestMemberInTimeAfterAnOverload`)

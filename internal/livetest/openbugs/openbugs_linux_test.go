@@ -51,6 +51,7 @@ var scripts = []script{
 	fixed("LO27"),
 	fixed("HG72"),
 	fixed("LO68"),
+	{bugID: "HG119", symptom: `only a drain gets the letter`},
 	fixed("WA46"),
 	fixed("LO41"),
 	fixed("DK1"),

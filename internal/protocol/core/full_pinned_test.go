@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
@@ -73,4 +74,39 @@ func TestFullDisks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The recipient reads one sender's mail under each key.
+func TestFullDisksHaveRoomSoonAfterMailIsReadBitByBit(t *testing.T) {
+	t.Parallel()
+	w, erin, member := newNetwork(t, 1).warm(), application("erin", 3), seats
+	var reads []func()
+	for i := range 8 {
+		in := w.from(application(fmt.Sprint("friend", i), 0), erin, "")
+		for range 3 {
+			w.must("some letters", w.try(in.write(10, 50_000)))
+		}
+		reads = append(reads, func() { w.acknowledge(erin, in) })
+	}
+	awaitKey := func() time.Duration {
+		start := w.now
+		for first := w.status(w.nodes[member]).Ref; w.status(w.nodes[member]).Ref == first; {
+			w.run(time.Second)
+		}
+		return w.now.Sub(start)
+	}
+	awaitKey()
+	for _, n := range w.nodes[seats:] {
+		w.turn(n, core.Disk{Full: true})
+	}
+	var took time.Duration
+	for _, read := range reads {
+		read()
+		took = awaitKey()
+	}
+	var late error
+	if took > time.Minute {
+		late = fmt.Errorf("the key that frees the last mail came after %v", took)
+	}
+	knownbug.Expect(t, "HG118", `came after [12]m`, late)
 }
