@@ -19,7 +19,7 @@ func TransportOver(carrier remote.Carrier) *Transport { return &Transport{carrie
 func (c *Client) InterceptCommits(through func(commit func() error) (doubtful bool, err error)) {
 	c.store.write = func(db *boltfile.DB, writes []clientcore.Record) (bool, error) {
 		return through(func() error {
-			_, err := write(db, writes)
+			_, err := c.store.transact(db, writes)
 			return err
 		})
 	}

@@ -63,7 +63,8 @@ func ToFormat3(dir string) error {
 	if err != nil {
 		return err
 	}
-	records, err := (&store{db: db}).load()
+	s := &store{db: db}
+	records, err := s.load()
 	for i, r := range records {
 		switch r.Key[0] {
 		case tableOwner:
@@ -74,7 +75,7 @@ func ToFormat3(dir string) error {
 			records[i].Value = wire.Encode(wire.Func(p.codeLetter))
 		}
 	}
-	_, failure := write(db, records)
+	_, failure := s.transact(db, records)
 	return errors.Join(err, failure, db.Close())
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
@@ -23,12 +24,20 @@ func (c *Config) openStore() (*store, *quorum.Secret, error) {
 	if err := db.Update(c.moveState); err != nil {
 		return nil, nil, err
 	}
-	return prepareStore(db, c.Dir, c.Network.ID, c.Secret)
+	return prepareStore(db, c.Slot, c.Dir, c.Network.ID, c.Secret)
+}
+
+// slotBucket names the bucket that has a slot's records.
+func slotBucket(slot uint8) []byte {
+	if slot == 0 {
+		return []byte(stateBucket)
+	}
+	return fmt.Append(nil, stateBucket, slot)
 }
 
 // moveState copies the directory's records to the application's file, unless that has some.
 func (c *Config) moveState(tx *boltfile.Tx) error {
-	bucket, err := tx.CreateBucketIfNotExists([]byte(stateBucket))
+	bucket, err := tx.CreateBucketIfNotExists(slotBucket(c.Slot))
 	if err != nil || bucket.Get([]byte{tableOwner}) != nil {
 		return err
 	}

@@ -7,11 +7,13 @@ import (
 	"sync"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // confirmer sends the gateway's confirmations. It has a client of its own, from the first one on, since each message
 // of the main client has a key, and strangers must not be able to use up the room for those.
+// Its records are in the journal's file, so a backup that has a letter's acknowledgement has its confirmation too.
 type confirmer struct {
 	config client.Config
 	opened chan struct{} // is closed once that has been tried
@@ -26,13 +28,23 @@ func (g *Gateway) startConfirmer() error {
 	main := &g.config.Client
 	dir := filepath.Join(main.Dir, "confirmations")
 	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log,
-		Beside: g.client, Dir: dir}
+		Beside: g.client, Dir: dir, DB: g.journal.db.Lend(), Slot: 1}
 	g.confirmer.opened = make(chan struct{})
-	if !exists(dir) {
-		return nil
+	hasRun, err := g.journal.hasConfirmer()
+	if err == nil && (hasRun || exists(dir)) { // before format 7 its records were in the directory
+		_, err = g.confirmer.open()
 	}
-	_, err := g.confirmer.open()
 	return err
+}
+
+// hasConfirmer reports whether the journal's file has records of the confirmer's client.
+func (j *journal) hasConfirmer() (has bool, err error) {
+	err = j.db.View(func(tx *boltfile.Tx) error {
+		first, _ := tx.Bucket(confirmerBucket).Cursor().Seek(nil)
+		has = first != nil
+		return nil
+	})
+	return has, err
 }
 
 func (c *confirmer) open() (*client.Client, error) {
