@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -52,5 +53,26 @@ func TestANetworksOnlyAnchorComesBackFromAnEmptyDisk(t *testing.T) {
 	w.startWith(anchor, core.Config{Place: &anchor.Address, Anchor: w.genesis.Anchor(anchor.Key)})
 	if w.run(time.Minute); w.status(anchor).Stage != call.Member {
 		t.Errorf("it is %v under key %d", w.status(anchor).Stage, w.status(anchor).Ref.Generation)
+	}
+}
+
+// A node without a place first visits a section that depends on the network's seed, and seldom its own.
+func TestANetworksOnlyAnchorFindsItsSectionWithOnlyItsKeys(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it runs many networks")
+	}
+	for seed := range byte(5) {
+		w := newAlteredNetwork(t, 1, func(config *genesis.Config) {
+			config.Params.Lifetime, config.Params.Renewal = 3*time.Minute, 30*time.Second
+			config.Seed[0] = seed
+		})
+		anchor := w.nodes[0]
+		w.run(4 * time.Minute)
+		anchor.store = kv.NewMemory()
+		w.startWith(anchor, core.Config{Anchor: w.genesis.Anchor(anchor.Key)})
+		w.run(time.Minute)
+		stage := w.status(anchor).Stage
+		knownbug.Expect(t, "HG122", "seeking", knownbug.If(stage != call.Member, "it is %v", stage))
 	}
 }
