@@ -56,7 +56,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## A node stays down or out
 
 - [HG115](HG115.md): A member that loses its disk a fifth time in a row stays out for up to 15 minutes, and counts as failed meanwhile. Nothing is lost. (`TestAMemberServesSoonAfterItsFifthEmptyDisk`)
-- [HG122](HG122.md): In a network of several sections, a sole anchor that starts from its two keys alone can stay `seeking`, and no new client can start meanwhile. Nothing is lost. (`TestANetworksOnlyAnchorFindsItsSectionWithOnlyItsKeys`)
 - [KN14](KN14.md): `leave` and rejoining wait for as long as a section that they need is out of reach. (`TestALeaveEndsThoughAnotherSectionIsOutOfReach`)
 
 ## Collapse under overload

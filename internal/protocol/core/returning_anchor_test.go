@@ -7,7 +7,6 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -62,8 +61,9 @@ func TestANetworksOnlyAnchorFindsItsSectionWithOnlyItsKeys(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs many networks")
 	}
-	for seed := range byte(5) {
-		w := newAlteredNetwork(t, 1, func(config *genesis.Config) {
+	for seed := range byte(12) {
+		depth := 1 + int(seed)/4
+		w := newAlteredNetwork(t, depth, func(config *genesis.Config) {
 			config.Params.Lifetime, config.Params.Renewal = 3*time.Minute, 30*time.Second
 			config.Seed[0] = seed
 		})
@@ -72,7 +72,8 @@ func TestANetworksOnlyAnchorFindsItsSectionWithOnlyItsKeys(t *testing.T) {
 		anchor.store = kv.NewMemory()
 		w.startWith(anchor, core.Config{Anchor: w.genesis.Anchor(anchor.Key)})
 		w.run(time.Minute)
-		stage := w.status(anchor).Stage
-		knownbug.Expect(t, "HG122", "seeking", knownbug.If(stage != call.Member, "it is %v", stage))
+		if stage := w.status(anchor).Stage; stage != call.Member {
+			t.Errorf("with %d sections and seed %d it is %v", 1<<depth, seed, stage)
+		}
 	}
 }

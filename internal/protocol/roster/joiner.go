@@ -192,6 +192,15 @@ func (j *Joiner) wander() {
 	}
 }
 
+// visitLive has an anchor without a place visit the section of a live key, if it has no live key where it is.
+// A checkpoint may be older than its section's latest key, and later links count only in a section that is followed.
+func (j *Joiner) visitLive(key chain.Trusted) {
+	adrift := !j.standing.Placed && j.atlas.Anchor() && !j.atlas.Live(j.atlas.Own().Key)
+	if adrift && j.atlas.Live(key.Key) {
+		j.atlas.Move(key.Prefix.First(), chain.Home)
+	}
+}
+
 func (j *Joiner) randomAddress() (a address.Address) {
 	for i := 0; i < len(a); i += 8 {
 		binary.BigEndian.PutUint64(a[i:], j.env.Rand.Uint64())

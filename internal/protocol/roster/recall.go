@@ -48,6 +48,7 @@ func (r *Recall) Hello(from quorum.PublicKey, hello *peer.Hello) {
 	if !hello.Answer || hello.Stamp == 0 || !r.strayed(hello) {
 		return
 	}
+	r.joiner.visitLive(r.atlas.Head(hello.Head.Prefix.First()))
 	params := &r.env.Net.Params
 	r.trust.Await(hello.Head, from, func() {
 		key := r.atlas.Head(hello.Head.Prefix.First())
