@@ -18,6 +18,12 @@ Each pair of builds ran by turns, three times each, on an idle machine of 32 cor
 | | cb65cb7e | 47.4, 47.8, 47.5 | 1,868, 1,886, 1,725 |
 | Acceptance under load, hurried handovers, full members and late streams | de02cb6d | 54.7, 50.8, 49.9 | 1,831, 1,531, 1,413 |
 | | 69dffdbf | 51.7, 49.9, 48.6 | 1,924, 1,625, 1,963 |
+| Late streams, full disks and lost questions | 11efa1c0 | 63.8, 47.5, 48.6 | 3,196, 2,468, 1,963 |
+| | 43a0f68c | 48.5, 47.3, 48.6 | 2,063, 1,868, 1,795 |
+| **All the fixes** | 626e01b6 | 34.8, 33.5, 31.0 | 566, 555, 555 |
+| | 484ab434 | 52.1, 50.3, 47.8 | 2,325, 1,593, 1,561 |
+
+The first run of 11efa1c0 had a busy host, whose virtual cores waited 522 s in all.
 
 Together the fixes cost half as much CPU again, and the first two explain that. The others were timed only together.
 The check of ranks takes the p50 from 450 to 640 ms. It takes the p99 to about 770 ms after the first 10 s, and to between 1.7 and 2.8 s in them. That start was not traced. It was worse at 69dffdbf in each pair of runs: 2.4, 2.2 and 2.7 s, against 2.1, 1.8 and 1.7 s.

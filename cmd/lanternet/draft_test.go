@@ -54,7 +54,7 @@ func (d desk) revise(code int, revisions []uint64, flags ...string) {
 		r.Anchor = chain.Endorsement{Key: signer, Signature: d.Network.Sign(d.Secret(signer), r.Digest(d.Network))}
 		reports = append(reports, r)
 	}
-	file, _ := json.Marshal(reportsFile{wire.Encode(&reports)})
+	file, _ := json.Marshal(reportsFile{Reports: wire.Encode(&reports), Network: d.Network.File()})
 	d.check(os.WriteFile("heads.json", file, 0o600))
 	d.exits(code, append([]string{"revise", "--network", "network.json", "--stamps", "heads.json"}, flags...)...)
 }
@@ -68,6 +68,17 @@ func TestAnchorsAreNotChangedOnTheHeadsOfAnEarlierRevision(t *testing.T) {
 	d.revise(exitUsage, []uint64{1, 1, 1}, d.removeAnchor())
 	d.revise(exitUnreachable, []uint64{2, 1, 1}, d.removeAnchor())
 	d.revise(0, []uint64{2, 2, 1}, d.removeAnchor())
+}
+
+func TestASavedSuccessorStopsADraftHoweverFewAnchorsReport(t *testing.T) {
+	d := newDesk(t)
+	d.Revise()
+	for reports := range 4 {
+		d.revise(exitUnhealthy, []uint64{3, 3, 3}[:reports])
+	}
+	// Claims of a revision that nobody shows do not.
+	d.check(os.WriteFile("network.json", d.Network.File(), 0o600))
+	d.revise(0, []uint64{4, 4, 4})
 }
 
 func TestARenewalMayTakeAnyTimeToSign(t *testing.T) {

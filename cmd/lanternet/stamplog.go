@@ -26,6 +26,8 @@ the old ones running until this exits with 0. It exits with 7 while a copy lacks
 // reportsFile carries the anchors' reports to a machine that drafts offline.
 type reportsFile struct {
 	Reports []byte `json:"stamp_logs"`
+	// Network is the newest network file that was to be had. It shows whether the drafter's is out of date.
+	Network json.RawMessage `json:"network,omitempty"`
 }
 
 type anchorLog struct {
@@ -56,7 +58,8 @@ func (a *app) networkStampsCommand() *cobra.Command {
 			a.progress("%v", err)
 		}
 		if *save != "" {
-			file, _ := json.Marshal(reportsFile{wire.Encode(&reports)}) // JSON can say any bytes
+			newest := reports.Newest(cmd.Context(), network)
+			file, _ := json.Marshal(reportsFile{wire.Encode(&reports), newest.File()}) // a network file is JSON
 			if err := node.ReplaceFile(*save, append(file, '\n')); err != nil {
 				return err
 			}
@@ -141,16 +144,18 @@ func (s *sealing) register(cmd *cobra.Command) {
 // the anchors can do without, since the next revision then seals the same stamps.
 func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft *chain.Terms) error {
 	var reports stamplog.Reports
+	var newest *chain.Network
 	var err error
 	if s.file == "" {
 		reports, err = stamplog.Ask(ctx, network, network.Latest().Anchors)
-	} else if reports, err = readReports(network, s.file); err != nil {
+		newest = reports.Newest(ctx, network)
+	} else if reports, newest, err = readReports(network, s.file); err != nil {
 		return fail(exitUsage, fmt.Errorf("%s: %w", s.file, err), "make it with `lanternet network stamps --save FILE`")
 	}
 	if err != nil {
 		a.progress("%v", err)
 	}
-	if s.outdated(ctx, network, reports) {
+	if stamplog.Follows(newest, network) { // the draft would be a rival
 		return errOldNetworkFile()
 	}
 	var short int
@@ -168,31 +173,26 @@ func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft
 	return nil
 }
 
-// outdated reports whether a network file has a successor already, of which a draft would be the rival.
-// A stolen anchor must not stop its own removal. So an anchor must show that successor, or offline, a threshold claim it.
-func (s sealing) outdated(ctx context.Context, network *chain.Network, reports stamplog.Reports) bool {
-	ahead := reports.Ahead(network)
-	if s.file != "" {
-		return len(ahead) >= network.Latest().Threshold
-	}
-	return stamplog.ShowSuccessor(ctx, network, ahead)
-}
-
-func readReports(network *chain.Network, path string) (stamplog.Reports, error) {
+// readReports returns the reports in a reportsFile, and its network, or the given network if the file has none.
+func readReports(network *chain.Network, path string) (reports stamplog.Reports, newest *chain.Network, err error) {
 	text, err := textfile.Read(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var file reportsFile
+	file := reportsFile{Network: network.File()}
 	if err := json.Unmarshal(text, &file); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	reports, err := stamplog.Decode(network, file.Reports)
+	if newest, err = chain.ParseNetwork(file.Network); err != nil {
+		return nil, nil, err
+	}
+	reports, err = stamplog.Decode(network, file.Reports)
 	current := func(r call.LogReport) bool { return r.Revision >= network.Latest().Number }
 	if len(reports) > 0 && !slices.ContainsFunc(reports, current) {
-		return nil, fmt.Errorf("it was saved before revision %d, so it lacks the stamps since", network.Latest().Number)
+		const text = "it was saved before revision %d, so it lacks the stamps since"
+		return nil, nil, fmt.Errorf(text, network.Latest().Number)
 	}
-	return reports, err
+	return reports, newest, err
 }
 
 func describeSeals(w io.Writer, heads []chain.LogHead) {

@@ -71,12 +71,8 @@ func TestOneAnchorsWordDoesNotStopADraft(t *testing.T) {
 	var reports stamplog.Reports
 	for _, anchor := range terms.Anchors {
 		reports = append(reports, call.LogReport{Revision: terms.Number + 1, Anchor: chain.Endorsement{Key: anchor.Signer}})
-		if (sealing{}).outdated(t.Context(), b.Network, reports) {
+		if reports.Newest(t.Context(), b.Network) != b.Network {
 			t.Errorf("%d anchors stop a draft without showing a revision", len(reports))
-		}
-		offline := sealing{file: "stamps.json"}.outdated(t.Context(), b.Network, reports)
-		if offline != (len(reports) >= terms.Threshold) {
-			t.Errorf("with %d saved reports of a later revision, outdated is %v", len(reports), offline)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -34,8 +33,6 @@ type line struct {
 	pause   time.Duration // after the first has failed
 	spent   time.Duration // on the calls in which it has
 	due     time.Time
-	// busySince is throttle.taken when the first letter first got a Retry-After, or nil.
-	busySince *uint64
 	// withdraw ends the offer of the first letter. It is nil unless that is on offer.
 	withdraw context.CancelFunc
 }
@@ -74,9 +71,6 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 			}
 			g.metrics.failed.Inc()
 			g.log.Warn("the program did not take a message", "id", letter.Position.Hash, "from", letter.From, "reason", err)
-			if busy, ok := errors.AsType[busyError](err); ok {
-				return false, busy
-			}
 			return false, nil
 		})
 	})
@@ -146,12 +140,10 @@ type offering struct {
 // offer posts each letter until it is taken, and only then its sender's next. One that fails holds up only its own
 // sender, who may be anyone. A failure may be slow, so letters that have failed get at most half of the workers.
 // A single worker tries no slow one again until the others have had as much time as the last failure took.
-// Any error from post ends the offering, except a busyError.
 func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.Letter) (taken bool, err error)) error {
 	lines := map[client.Identity]*line{}
 	var ready []*line // in turn; a line that is with a worker is neither ready nor failed
 	var failed retries
-	var asked throttle
 	workers, busy, retrying := max(b.workers, 1), 0, 0
 	ended := make(chan offering, workers)
 	start := func(l *line) {
@@ -165,16 +157,18 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			ended <- o
 		})
 	}
+	now := make(chan struct{})
+	close(now)
 	for {
-		var turn <-chan time.Time
+		var turn <-chan struct{}
 		if len(ready) > 0 && busy < workers {
-			turn = time.After(time.Until(asked.until))
+			turn = now
 		}
 		var o offering
 		var due <-chan time.Time
 		if !failed.isEmpty() && busy < workers && retrying < max(workers/2, 1) {
 			_, wait := failed.next()
-			due = time.After(max(wait, time.Until(asked.until.Add(firstPause)))) // ready lines go first
+			due = time.After(wait)
 		}
 		select {
 		case <-ctx.Done():
@@ -220,18 +214,12 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 		if withdrawn {
 			b.letGo(&next.letters[0])
 		}
-		refusal, isBusy := errors.AsType[busyError](o.err)
-		if isBusy {
-			asked.refused(next, refusal.until)
-		} else if o.taken {
-			asked.taken++
-		}
 		switch {
-		case o.err != nil && !isBusy:
+		case o.err != nil:
 			return o.err
 		case !o.taken && !withdrawn:
-			took := min(time.Since(o.began), lastPause) // an upload or a lease may have taken far longer
-			failed.add(next, took, refusal.until)
+			took := min(time.Since(o.began), lastPause) // it may have waited for a Retry-After
+			failed.add(next, took)
 			if workers == 1 {
 				failed.rest(took)
 			}
@@ -239,7 +227,6 @@ func (b *backlog) offer(ctx context.Context, post func(context.Context, *client.
 			delete(lines, next.letters[0].From)
 		default:
 			clear(next.letters[:1])
-			next.busySince = nil
 			next.letters, next.pause, next.spent, ready = next.letters[1:], 0, 0, append(ready, next)
 		}
 	}

@@ -230,7 +230,7 @@ paths:
       summary: Borrow the next message of up to `max` senders. Nobody gets their other messages meanwhile.
       parameters:
         - {name: max, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
-        - {name: for, in: query, description: Seconds from the end of the response., schema: {type: integer, minimum: 1, maximum: 3600, default: 30}}
+        - {name: for, in: query, description: "Seconds from the response's last write, so its time in socket buffers counts.", schema: {type: integer, minimum: 1, maximum: 3600, default: 30}}
         - $ref: "#/components/parameters/wait"
       responses:
         "200":

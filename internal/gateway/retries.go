@@ -16,11 +16,11 @@ type retries struct {
 	restUntil   time.Time // no slow line goes before then
 }
 
-// add takes a line whose call has just failed after some time. The line is due no sooner than notBefore.
-func (r *retries) add(l *line, took time.Duration, notBefore time.Time) {
+// add takes a line whose call has just failed after some time.
+func (r *retries) add(l *line, took time.Duration) {
 	l.spent += took
 	l.pause = min(max(2*l.pause, firstPause), lastPause)
-	l.due = time.Now().Add(max(l.pause, time.Until(notBefore)))
+	l.due = time.Now().Add(l.pause)
 	queue := &r.slow
 	if l.spent < quickFailures {
 		queue = &r.quick

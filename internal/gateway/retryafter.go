@@ -1,9 +1,10 @@
 package gateway
 
 import (
-	"fmt"
+	"context"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -23,29 +24,33 @@ func retryAfter(response *http.Response, now time.Time) (time.Time, bool) {
 	return now.Add(min(wait, maxRetryAfter)), busy && wait > 0
 }
 
-// busyError is a refusal with a Retry-After.
-type busyError struct {
-	status string
-	until  time.Time
+// rest holds back every sender's letters for as long as the webhook has asked.
+type rest struct {
+	mu    sync.Mutex
+	until time.Time
 }
 
-func (e busyError) Error() string {
-	return fmt.Sprintf("it answered %s, and asks for a pause until %s", e.status, e.until.Format(time.RFC3339))
-}
-
-// throttle decides whose letters a Retry-After holds back. It holds back all, unless the webhook has taken another
-// letter since it first refused this one. Otherwise one letter that is always refused would stop everyone's mail.
-type throttle struct {
-	until time.Time // no call begins before then
-	taken uint64    // counts the letters that the program has taken
-}
-
-// refused notes a Retry-After for a line's first letter.
-func (t *throttle) refused(l *line, until time.Time) {
-	if l.busySince == nil {
-		l.busySince = new(t.taken)
+func (r *rest) extend(until time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if until.After(r.until) {
+		r.until = until
 	}
-	if *l.busySince == t.taken && until.After(t.until) {
-		t.until = until
+}
+
+func (r *rest) left() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Until(r.until)
+}
+
+func (r *rest) await(ctx context.Context) error {
+	for r.left() > 0 { // a call that was under way may extend it
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(r.left()):
+		}
 	}
+	return nil
 }

@@ -39,7 +39,7 @@ func TestALetterThatIsDiscardedElsewhereStopsBeingRetried(t *testing.T) {
 	})
 }
 
-// The first offer takes an hour, and then fails.
+// The first offer waits an hour for a Retry-After, and then fails.
 func TestARetryAfterIsServedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, calls := &backlog{arrived: make(chan client.Letter, 1)}, 0

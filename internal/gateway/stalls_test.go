@@ -1,59 +1,15 @@
 package gateway
 
 import (
-	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 )
-
-// The webhook answers a stranger's letter with a Retry-After each time, and takes a second for each of a friend's.
-func TestALetterThatAlwaysGetsARetryAfterPausesOthersOnce(t *testing.T) {
-	const many, asked = 1000, 5 * time.Minute
-	for _, workers := range []int{1, 2, 8} {
-		t.Run(fmt.Sprint(workers), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				b := &backlog{arrived: make(chan client.Letter, many), workers: workers}
-				b.arrived <- client.Letter{}
-				time.AfterFunc(time.Second, func() {
-					for range many {
-						b.arrived <- client.Letter{From: bob}
-					}
-				})
-				// With several workers the first retry may be refused before anything has been taken.
-				ctx, cancel := context.WithTimeout(t.Context(), 2*asked+(many+1)*time.Second)
-				defer cancel()
-				var taken atomic.Int32
-				began, until := time.Now(), time.Now()
-				_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
-					if letter.From == bob {
-						if time.Since(began) < asked {
-							t.Error("the first pause does not hold everyone back")
-						}
-						time.Sleep(time.Second)
-						taken.Add(1)
-						return true, nil
-					}
-					if time.Now().Before(until) {
-						t.Errorf("the letter comes again %v early", time.Until(until))
-					}
-					until = time.Now().Add(asked)
-					return false, busyError{until: until}
-				})
-				if taken.Load() != many || time.Now().After(until) {
-					t.Errorf("%d letters are taken, and the retry is due in %v", taken.Load(), time.Until(until))
-				}
-			})
-		})
-	}
-}
 
 // slowResponse takes some time for each byte.
 type slowResponse struct {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"sync"
 	"testing"
 	"time"
 
@@ -33,29 +32,21 @@ func TestA401NamesItsScheme(t *testing.T) {
 }
 
 func TestAWebhookIsLeftAloneForAsLongAsItAsks(t *testing.T) {
-	calls := make(chan time.Time, 100)
+	calls := make(chan time.Time, 2)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		calls <- time.Now()
 		w.Header().Set("Retry-After", "1")
 		w.WriteHeader(http.StatusTooManyRequests)
 	}))
 	defer server.Close()
-	g, hook := open(t, offline(t)), newWebhook(&Config{Webhook: server.URL})
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() {
-		_ = g.distribute(ctx, 1, func(ctx context.Context, letter *client.Letter, _ func() error) error {
-			return hook.hand(ctx, letter, func() error { t.Error("the letter counts as taken"); return nil })
-		})
-	})
-	g.backlog.arrived <- client.Letter{From: client.Identity{1}}
-	g.backlog.arrived <- client.Letter{From: client.Identity{2}}
-	// The second call is for the other sender, and the third is a retry.
-	first, second, third := <-calls, <-calls, <-calls
-	cancel()
-	running.Wait()
-	if pause := min(second.Sub(first), third.Sub(second)); pause < time.Second {
-		t.Errorf("it was called again after %v", pause)
+	hook := newWebhook(&Config{Webhook: server.URL})
+	for range 2 {
+		if hook.call(t.Context(), new(client.Letter)) == nil {
+			t.Fatal("the letter counts as taken")
+		}
+	}
+	if first, second := <-calls, <-calls; second.Sub(first) < time.Second {
+		t.Errorf("it was called again after %v", second.Sub(first))
 	}
 	now := time.Now().UTC().Truncate(time.Second)
 	for text, want := range map[string]time.Duration{

@@ -44,6 +44,7 @@ type webhook struct {
 	url    string
 	secret WebhookSecret
 	web    http.Client
+	rest   rest
 }
 
 func newWebhook(config *Config) *webhook {
@@ -65,6 +66,9 @@ func (h *webhook) hand(ctx context.Context, letter *client.Letter, take func() e
 
 // call returns nil if the webhook has taken a letter.
 func (h *webhook) call(ctx context.Context, letter *client.Letter) error {
+	if err := h.rest.await(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := patience.WithTimeout(ctx, webhookTime)
 	defer cancel()
 	request, err := h.request(ctx, letter, time.Now())
@@ -78,7 +82,8 @@ func (h *webhook) call(ctx context.Context, letter *client.Letter) error {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection can be used again
 	if until, asked := retryAfter(response, time.Now()); asked {
-		return busyError{response.Status, until}
+		h.rest.extend(until)
+		return fmt.Errorf("it answered %s, and is left alone until %s", response.Status, until.Format(time.RFC3339))
 	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("it answered %s", response.Status)

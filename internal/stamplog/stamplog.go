@@ -62,27 +62,29 @@ func Ask(ctx context.Context, n *chain.Network, anchors []chain.Anchor) (Reports
 	return reports, errors.Join(errs...)
 }
 
-// Ahead returns the anchors that claim a later revision than a network has.
-func (rs Reports) Ahead(n *chain.Network) []chain.Anchor {
-	return slices.DeleteFunc(slices.Clone(n.Latest().Anchors), func(anchor chain.Anchor) bool {
-		r := rs.Of(anchor)
-		return r == nil || r.Revision <= n.Latest().Number
-	})
-}
-
-// ShowSuccessor reports whether one of some anchors has a signed revision that follows a network's latest.
-func ShowSuccessor(ctx context.Context, n *chain.Network, anchors []chain.Anchor) bool {
+// Newest returns the latest successor of a network that an anchor shows, or else that network.
+// It asks the anchors that claim to have one. A claim alone is not enough, or a stolen anchor could stop its own removal.
+func (rs Reports) Newest(ctx context.Context, n *chain.Network) *chain.Network {
 	transport := api.NewTransport()
 	defer transport.CloseIdleConnections()
-	return slices.ContainsFunc(anchors, func(anchor chain.Anchor) bool {
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		defer cancel()
-		held, err := api.NewRemote(transport, anchor.API).Network(ctx)
-		if err != nil || held.ID != n.ID {
-			return false
+	newest := n
+	for _, anchor := range n.Latest().Anchors {
+		if r := rs.Of(anchor); r == nil || r.Revision <= newest.Latest().Number {
+			continue
 		}
-		return held.Knows(n.LatestID()) && held.LatestID() != n.LatestID()
-	})
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		held, err := api.NewRemote(transport, anchor.API).Network(ctx)
+		cancel()
+		if err == nil && Follows(held, newest) {
+			newest = held
+		}
+	}
+	return newest
+}
+
+// Follows reports whether a network has a signed revision that follows an earlier one's latest.
+func Follows(n, earlier *chain.Network) bool {
+	return n.ID == earlier.ID && n.Knows(earlier.LatestID()) && n.LatestID() != earlier.LatestID()
 }
 
 func signed(n *chain.Network, r *call.LogReport) bool {

@@ -1,15 +1,13 @@
 # HG103. One letter that always gets a `Retry-After` holds up all mail
 
-State: fixed.
+State: open.
 
-**Found by.** An independent test of the gateway.
+**Found by.** An independent test of the gateway, by reading the code.
 
-**How it showed.** By reading the code.
+**Cause.** Each refusal pauses every sender, as the manual promises of `Retry-After`.
 
-**Cause.** Each refusal paused every sender.
+**Fix.** One was built in 6fb403c0, and undone. It held only that letter, once the webhook had taken another. An independent test on real processes found two regressions.
+One worker starved another sender's retry for over 200 s (3 of 3 runs). Behind a plain rate limiter, retries came up to 55 s apart, against 4 s, and calls fell within the pause (2 of 2).
+Both scripts pass with the fix undone. With eight workers one run still had retries 37 s apart, which was not traced.
 
-**Fix.** The pause holds only that letter, once the webhook has taken another since its first refusal.
-
-**Test.** `TestALetterThatAlwaysGetsARetryAfterPausesOthersOnce`. The pause moved from the webhook to the backlog, so `TestAWebhookIsLeftAloneForAsLongAsItAsks` now calls through that. It demands the pause both for another sender and for the retry.
-
-**Cost.** A busy webhook may get one more call for each such letter.
+**Test.** `TestALetterThatAlwaysGetsARetryAfterPausesOthersOnce` is expected to fail. `TestALetterThatAlwaysGetsARetryAfterStarvesNoOtherRetry` and `TestALetterThatARateLimiterRefusesIsRetriedThoughOthersAreReady` guard against the regressions.

@@ -12,6 +12,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source does not return it promptly. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [WA79](WA79.md): A message that is saved after its sender's section was restored, and before its client has noticed, can be given up as "may have arrived". Its sender is told. (`TestMailSavedAfterARollbackArrives`)
+- [WA80](WA80.md): After a whole section is restored, a TypeScript client with hundreds of recipients gives up some messages as "may have arrived" that no node had seen when it noticed. (no test)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA53](WA53.md): Mail that is discarded while a slow reader has it in hand is counted as missed, and is still read. The false count can hide a later loss from that reader, but not from a drain. (`TestMailThatIsStillYieldedIsNotMissed`)
@@ -48,6 +49,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
+- [HG123](HG123.md): After a whole section is restored, a TypeScript client with hundreds of recipients can stop sending until it is opened again. (no test)
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [HG117](HG117.md): A gateway that restarts while its key log cannot be read gives no receipt until it can. Nothing is lost. No fix has been tried. (`TestAGatewayThatRestartsInAnOutageGivesItsReceipts`)
@@ -72,6 +74,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [HG57](HG57.md): If two sections hold no live key of each other, their mail waits while the anchors and one of the two ways between them are down. (`TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore`)
 - [HG118](HG118.md): If the mail that fills the disks of a section is read bit by bit, the section can refuse new mail for two minutes after all is read. Nothing is lost. (`TestFullDisksHaveRoomSoonAfterMailIsReadBitByBit`)
+- [HG103](HG103.md): A webhook that always answers one letter with `Retry-After` pauses all senders each time. Nothing is lost. (`TestALetterThatAlwaysGetsARetryAfterPausesOthersOnce`)
 - [HG86](HG86.md): Mail that a section with founders accepted under 626e01b6 waits after the upgrade until that section has a quorum. Nothing is lost. (`TestMailAcceptedOnAFoundersSumLeavesWithoutAQuorum`)
 - [HG100](HG100.md): If a section has lost accepted mail, and only one holder returns, some of that mail can take a minute to arrive. Nothing is lost. (`TestAHolderWithoutASeatHandsAllBack`)
 - [HG113](HG113.md): For up to 30 s after an overload has ended, each silent member can hold up a Go client's question about a rank by 15 s, so mail can take over 30 s. Nothing is lost. (`TestAQuestionReachesAnHonestMemberInTimeAfterAnOverload`)
@@ -104,4 +107,5 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 - [HG121](HG121.md): The simulator can report a failure of liveness when an anchor is run twice and one copy falls behind. No honest node is behind. (`TestTheSeedInWhichAnAnchorFellBehindItsTwin`)
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
-- [KN16](KN16.md): Four open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN17](KN17.md): Of about 800 planted bugs, the tests miss 21. (`make mutants`)
+- [KN16](KN16.md): Seven open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

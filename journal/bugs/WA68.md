@@ -15,3 +15,6 @@ State: fixed.
 **Cost.** One more call, to an anchor that is ahead.
 
 **What is left.** A file none of whose anchors answers cannot be told to be old.
+
+**Attacked.** An independent test found that `revise --stamps` still drafted a rival if two of four anchors had been down. The saved reports now carry the newest network file that an anchor has shown, and only that decides.
+`TestASavedSuccessorStopsADraftHoweverFewAnchorsReport` replaces the check that a threshold of claims stops a draft. Nobody else has tried that change.
