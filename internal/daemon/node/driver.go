@@ -120,7 +120,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) error {
 		runtime.Gosched() // lets the other readers that woke with this one add to the turn
 		inputs = d.next(inputs)
 		effects := d.watchedTurn(inputs)
-		if d.disk.Commit() != nil {
+		if d.disk.Commit() != nil || d.checkPromises(effects) != nil {
 			return d.disk.Err()
 		}
 		if slices.ContainsFunc(inputs, saysFull) {
@@ -240,6 +240,16 @@ func (d *driver) keep(generation *uint64) {
 
 // synced reports whether all that the turns have left is on the disk.
 func (d *driver) synced() bool { return d.disk.Synced() && d.unkept.Load() == nil }
+
+// checkPromises looks for the store's files if a turn promises something without a sync, which would have looked.
+func (d *driver) checkPromises(effects core.Effects) error {
+	promises := slices.ContainsFunc(effects.Sends, func(s core.Send) bool { return s.Durable }) ||
+		slices.ContainsFunc(effects.Replies, func(r call.Reply) bool { return r.Durable })
+	if promises && d.disk.Synced() {
+		return d.disk.Check()
+	}
+	return nil
+}
 
 // holdDurable keeps back the frames that must wait for a sync, and returns the rest.
 func (d *driver) holdDurable(sends []core.Send) []core.Send {

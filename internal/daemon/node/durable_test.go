@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/daemon/store"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -30,6 +32,18 @@ func TestADurableReplyWaitsForASync(t *testing.T) {
 	close(d.wantSync)
 	if d.syncs(); !disk.Synced() || len(c.replies) != 1 {
 		t.Errorf("it then gives %v", c.replies)
+	}
+}
+
+func TestNothingIsPromisedAgainOnceTheStoreIsDeleted(t *testing.T) {
+	dir := t.TempDir()
+	disk, err := store.Open(dir, nil)
+	must(t, err)
+	d, again := newDriver(quorum.PublicKey{}, disk), core.Effects{Sends: []core.Send{{Durable: true}}}
+	must(t, d.checkPromises(again))
+	must(t, os.RemoveAll(dir))
+	if err := d.checkPromises(again); !errors.Is(err, store.ErrGone) {
+		t.Errorf("the turn ends with %v", err)
 	}
 }
 

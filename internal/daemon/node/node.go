@@ -155,7 +155,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer serveHTTP(rawio.ForPeers.Listener(config.Admin), admin.Handler(front), config.Log)()
 	config.Log.Info("node started", "key", secret.Public(), "network", config.Network.Name, "endpoint", found.Endpoint, "api", found.API)
 	defer finder.follow(ctx, found, func(to core.Moved) { d.inbox.put(to) })()
-	defer watchDisk(reserve, config.Log, d.inbox.put)()
+	defer watchDisk(disk, reserve, config.Log, d.inbox.put)()
 	stop.queue.Store(new(func() { d.inbox.put(core.Stop{}) }))
 	return d.run(ctx, config.Leave)
 }

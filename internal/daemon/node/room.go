@@ -12,10 +12,11 @@ import (
 // Each look wakes the process three times. While the disk is full, mail waits for the next.
 const lookEvery, fullLookEvery = 10 * time.Second, 2 * time.Second
 
-// watchDisk tells the protocol at each look how much room the disk has.
-func watchDisk(reserve *store.Reserve, log *slog.Logger, tell func(core.Input)) (stop func()) {
+// watchDisk tells the protocol at each look how much room the disk has. It also has an idle store look for its files.
+func watchDisk(disk *store.Store, reserve *store.Reserve, log *slog.Logger, tell func(core.Input)) (stop func()) {
 	full := false
 	look := func() {
+		_ = disk.Check() // a store that has failed ends the driver
 		was := full
 		spare, spent := reserve.Look()
 		switch full = spare == 0; {

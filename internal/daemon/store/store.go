@@ -50,6 +50,8 @@ type Store struct {
 	mu       sync.Mutex
 	unlogged *pebble.Batch // the writes of the turns after synced, or after those being synced
 
+	files *census
+
 	logging sync.Mutex
 	log     log
 	spare   *pebble.Batch // takes the place of unlogged during a sync
@@ -75,8 +77,8 @@ func Open(dir string, fs vfs.FS) (*Store, error) {
 	if fs == nil {
 		fs = Disk()
 	}
-	s := &Store{failed: make(chan struct{}), log: log{fs: fs, dir: dir}, deleted: [2][]byte{{0}, {0xff}}}
-	s.newlyDeleted = true
+	s := &Store{failed: make(chan struct{}), files: newCensus(fs, dir), deleted: [2][]byte{{0}, {0xff}}}
+	s.log.fs, s.log.dir, s.newlyDeleted = s.files, dir, true
 	s.open, s.closing = context.WithCancel(context.Background())
 	opened := make(chan error, 1)
 	go func() { opened <- s.start() }() // Pebble retries some failures for ever
@@ -146,7 +148,7 @@ func (s *Store) recover() (err error) {
 	if s.spill(); s.settle() != nil {
 		return s.Err()
 	}
-	return s.log.setAside()
+	return errors.Join(s.log.setAside(), s.files.pin(s.log.dir, s.log.path(0), s.log.path(1)))
 }
 
 func (s *Store) lastTurn() uint64 {
@@ -242,8 +244,16 @@ func (s *Store) Sync() error {
 	s.mu.Unlock()
 	s.fail(s.log.write(s.synced.Load()+1, last, batch.Repr(), s.flushed.Load()))
 	batch.Reset()
-	if s.Err() == nil {
+	if s.Check() == nil {
 		s.synced.Store(last)
+	}
+	return s.Err()
+}
+
+// Check fails the store with ErrGone if the next start would not find its files. Any goroutine may call it.
+func (s *Store) Check() error {
+	if s.Err() == nil {
+		s.fail(s.files.check())
 	}
 	return s.Err()
 }

@@ -181,7 +181,7 @@ func (s *Store) spillThen(last func() error) <-chan struct{} {
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		if s.fail(s.ingest(s.log.fs.PathJoin(s.log.dir, "draft.sst"), snapshot)); s.Err() == nil {
+		if s.fail(s.ingest(s.log.fs.PathJoin(s.log.dir, draftName), snapshot)); s.Err() == nil {
 			s.flushed.Store(turn)
 			s.fail(last())
 			s.written <- struct{}{}
