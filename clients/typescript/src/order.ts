@@ -1,8 +1,10 @@
 // The order in which mail is handed out: docs/api.md, section 5.
 
+import { Handed } from "./handed.js";
 import type { Mail } from "./inbox.js";
 import { type Claim, type Place, type Position, start, type Stream, streamID, unsettled } from "./mail.js";
 import type { Recalled } from "./marks.js";
+import type { Deadline } from "./patience.js";
 import { isSequel } from "./sequel.js";
 import { differs, type Trailed, trailTo } from "./trail.js";
 import { baseOf, Turns } from "./turns.js";
@@ -87,7 +89,7 @@ export class Order {
   /** Up to handedOut. */
   private readonly trails = new Map<Hex, Hex>();
   private readonly ranks = new WeakMap<Mail, bigint>();
-  /** How far the section says that some streams were acknowledged when this reading met them. */
+  /** How far the section says that some streams were acknowledged when this reading last asked. */
   readonly recalled = new Map<Hex, bigint>();
   /** The reading has stopped waiting for a quorum. */
   unchecked = false;
@@ -117,9 +119,11 @@ export class Order {
   private passed?: Map<Hex, Place>;
   /** How long the last passing took. A watch is no shorter, so the application has at least half the time. */
   private took = 0;
+  /** Nothing is handed out once this has ended. */
+  private attempt?: Deadline;
 
   /** It starts from the streams that are acknowledged, and from each sender's gaps. */
-  constructor(acknowledged: Iterable<Cursor>, allGaps: Iterable<[Hex, Gaps]> = []) {
+  constructor(acknowledged: Iterable<Cursor>, allGaps: Iterable<[Hex, Gaps]> = [], private readonly handed = new Handed()) {
     for (const [sender, gaps] of allGaps) Object.assign(this.sender(sender), { gaps, missed: gaps.told });
     for (const { stream, position, trail = "", rank, top = 0n } of acknowledged) {
       this.turns.note(stream, rank, top);
@@ -127,6 +131,24 @@ export class Order {
       this.handedOut.set(streamID(stream), position);
       this.sender(stream.sender).passed += position.number;
     }
+  }
+
+  /** Drops all that is in hand, and all that the section has said. It keeps what has been handed out. */
+  begin(attempt: Deadline): void {
+    const { recalled, parked, foremost, cleared, settled, surveyed } = this;
+    for (const each of [recalled, parked, foremost, cleared, settled, surveyed]) each.clear();
+    this.endHaste();
+    [this.bytes, this.untouched, this.withheld] = [0, 1n << 64n, undefined];
+    [this.attempt, this.unchecked, this.upToDate] = [attempt, false, false];
+  }
+
+  /** Has the reading begin anew, since mail that it has in hand or on the line may have been counted as missed. */
+  startOver(): void {
+    this.attempt?.end();
+  }
+
+  private get halted(): boolean {
+    return this.attempt?.signal.aborted ?? false;
   }
 
   /** Whether the present drain has dropped or passed over mail, in which flights may be hidden. */
@@ -166,17 +188,23 @@ export class Order {
    */
   recall(streams: Stream[], { numbers, words, witnesses }: Recalled): void {
     const ids = streams.map(streamID);
-    numbers.forEach((number, at) => this.recalled.set(ids[at]!, this.recalled.get(ids[at]!) ?? number));
+    // The count below goes up to these.
+    numbers.forEach((number, at) => this.recalled.set(ids[at]!, greater(this.recalled.get(ids[at]!) ?? 0n, number)));
     const counts = new Map<Hex, bigint[]>(streams.map(({ sender }) => [sender, []]));
     for (const { dropped, acknowledged } of words.filter((word) => word.dropped.length === ids.length && word.acknowledged.length === ids.length)) {
       const known = new Map<Hex, bigint>(); // messages that have left, or that are there and have been had
       streams.forEach(({ sender }, at) => known.set(sender, (known.get(sender) ?? dropped[at]!) + beyond((this.handedOut.get(ids[at]!) ?? start).number, acknowledged[at]!)));
       for (const [sender, count] of known) counts.get(sender)!.push(count);
     }
+    const grown: Hex[] = [];
     for (const [sender, all] of counts) {
       const from = this.sender(sender);
-      from.missed += beyond(all.sort((a, b) => Number(a - b)).at(-witnesses) ?? 0n, from.passed - from.gaps.skipped + from.missed);
+      const more = beyond(all.sort((a, b) => Number(a - b)).at(-witnesses) ?? 0n, from.passed - from.gaps.skipped + from.missed);
+      from.missed += more;
+      if (more > 0n) grown.push(sender);
     }
+    const isOther = (id: Hex) => grown.some((sender) => id.startsWith(sender)) && !ids.includes(id);
+    if (grown.length > 0 && [...this.recalled.keys()].some(isOther)) this.startOver();
   }
 
   /** Takes what a quorum says of the other streams of some senders. Each stream had been served up to a number before it was asked. */
@@ -212,7 +240,7 @@ export class Order {
     const id = streamID(stream);
     this.turns.note(stream);
     this.ranks.set(mail, rank);
-    if (position.number <= (this.recalled.get(id) ?? 0n) || this.reached(mail.place)) return;
+    if (!this.isDue(mail.place)) return;
     // One that follows mail which was passed over is passed over too, or that would not be served again.
     const [place, cleared] = [2n * rank + (position.number === 1n ? 1n : 0n), this.cleared.get(id)];
     const waited = this.isSettled({ stream, place, others }) ||
@@ -345,6 +373,7 @@ export class Order {
     for (const { bytes } of this.parked.get(id) ?? []) this.bytes -= bytes;
     this.parked.delete(id);
     this.passed?.delete(id);
+    this.handed.rewind({ stream, position });
     if (!this.reached({ stream, position })) return;
     from.passed -= this.trailed(id).position.number - position.number;
     for (const end of from.stretches) {
@@ -364,7 +393,7 @@ export class Order {
     this.parked.get(id)!.shift();
     if (this.parked.get(id)!.length === 0) this.parked.delete(id);
     this.bytes -= parked.bytes;
-    for (const mail of parked.mail) if (!this.reached(mail.place)) yield this.handOut(mail);
+    for (const mail of parked.mail) if (this.isDue(mail.place)) yield this.handOut(mail);
   }
 
   /** Notes the sums for which some flights have waited a whole drain, unless another stream of the sender is left parked. */
@@ -417,6 +446,11 @@ export class Order {
     from.missed = greater(from.missed, told);
   }
 
+  /** Says whether a message is yet to be handed out, and has not been counted as missed. */
+  private isDue(place: Place): boolean {
+    return !this.halted && !this.reached(place) && place.position.number > (this.recalled.get(streamID(place.stream)) ?? 0n);
+  }
+
   private reached({ stream, position }: Place): boolean {
     return position.number <= (this.handedOut.get(streamID(stream)) ?? start).number;
   }
@@ -445,6 +479,7 @@ export class Order {
     const handed = { ...mail, missed, lost, late, unchecked };
     if (repeat) this.repeats.add(handed);
     this.moveTo(id, position);
+    this.handed.note(mail.place);
     return handed;
   }
 

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { base64, hex } from "@scure/base";
 import { directoryStore } from "../src/directory.js";
 import { Client, decode, encode, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, Proof, Ref, type Store } from "../src/index.js";
-import { Attestation, holdDigest, Message } from "../src/mail.js";
+import { Ack, Attestation, holdDigest, Message } from "../src/mail.js";
 import { quorum } from "../src/quorum.js";
 import { RollbackError } from "../src/rollback.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
@@ -295,6 +295,33 @@ describe("with faults at the client", { timeout: 600_000 }, () => {
     });
     await reader.discard(() => true);
     assert.deepEqual((await reader.mailbox()).unread, []);
+  });
+
+  test("a discard signs no invented head", async (t) => {
+    const reader = await open(t, new Identity());
+    await (await open(t, new Identity())).send(reader.identity.toString(), "spam");
+    const liars = (await reader["section"].inTurn()).slice(0, 2);
+    const list = reader["contents"]["list"].bind(reader["contents"]);
+    let lies = 0;
+    t.mock.method(reader["contents"] as any, "list", async function* (...call: Parameters<typeof list>) {
+      const seat = liars.findIndex(({ key }) => key === call[0].key);
+      while (seat < 0 && lies < liars.length) await sleep(20); // or the honest would have dropped the mail
+      for await (const page of list(...call)) {
+        if (seat >= 0 && page.length > 0) lies++;
+        yield seat < 0 ? page : page.map((box) => ({ ...box, head: { number: BigInt(1 + 99 * seat), hash: zeros } }));
+      }
+    });
+    for (const member of liars) {
+      while ((await list(member, t.signal, reader["section"].verifier.home.id).next()).value.length === 0) await sleep(100);
+    }
+    const [honest, signed] = [globalThis.fetch, new Set<string>()];
+    mockFetch(t, (url: string, request: RequestInit) => {
+      const { acks = [] } = url.endsWith("Acknowledge") ? JSON.parse(new TextDecoder().decode(request.body as Uint8Array)) : {};
+      for (const ack of acks) signed.add(decode(Ack, base64.decode(ack)).position.hash);
+      return honest(url, request);
+    });
+    await reader.discard(() => true);
+    assert.deepEqual([signed.size, signed.has(zeros)], [1, false]);
   });
 
   test("a hostile third cannot hide mail that some honest members lack", async (t) => {

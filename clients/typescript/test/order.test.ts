@@ -275,6 +275,22 @@ describe("across restarts", { timeout: 600_000 }, () => {
     assert.deepEqual(rest, [["4", 0]]);
   });
 
+  for (const untilEmpty of [true, false]) {
+    test(`mail that is discarded in the hands of a ${untilEmpty ? "drain" : "follower"} is had or missed, and not both`, async (t) => {
+      const bob = new Identity();
+      const [sender, reader, other] = [await open(t, new Identity()), await open(t, bob), await open(t, bob)];
+      for (const each of "123") await sender.send(bob.toString(), each);
+      const reading = reader.receive({ untilEmpty });
+      assert.equal(text((await reading.next()).value!), "1");
+      await other.discard(() => true);
+      assert.equal(await reader.missed(), 2);
+      await sender.send(bob.toString(), "4");
+      const next = (await reading.next()).value!;
+      await reading.return();
+      assert.deepEqual([text(next), next.missed, await reader.missed()], ["4", 2, 2]);
+    });
+  }
+
   test("mail that waits for another device hides no missed mail", async (t) => {
     const [alice, bob] = [new Identity(), new Identity()];
     const [sender, phone, laptop] = [await open(t, alice), await open(t, bob), await open(t, bob, { device: { number: 1, of: 2 } })];

@@ -11,8 +11,9 @@ import { partSize, plaintextOf } from "../src/envelope.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, type Mail, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
-import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream } from "../src/mail.js";
+import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream, type Word } from "../src/mail.js";
 import { Order } from "../src/order.js";
+import { Deadline } from "../src/patience.js";
 import { Section } from "../src/section.js";
 import { sequelOf } from "../src/sequel.js";
 import { memoryStore } from "../src/store.js";
@@ -462,6 +463,21 @@ test("new mail stays behind parked mail that has left the mailbox", () => {
     read.push(...order.drained(), ...take(4, 0n));
     assert.deepEqual(read.map(({ data }) => data[0]), [1, 2, 3, 4]);
   }
+});
+
+test("parked mail that a later question counts as missed is not handed out", () => {
+  const [sender, order, attempt] = [new Identity().key, new Order([]), new Deadline(Infinity)];
+  const streams = ["01", "02"].map((nonce) => ({ sender, recipient: bob.address, nonce: nonce.repeat(8) }));
+  const ask = (at: number, dropped: bigint) => {
+    const words = [{ dropped: [dropped], acknowledged: [0n] }] as Word[];
+    order.recall([streams[at]!], { numbers: [0n], words, witnesses: 1, quorum: 1 });
+    const place = { stream: streams[at]!, position: { number: 1n, hash: zeros } };
+    return [...order.take({ place, data: new Uint8Array() } as Mail, BigInt(1 + at))];
+  };
+  order.begin(attempt);
+  const handed = [...ask(0, 0n), ...ask(1, 1n)]; // the first has been discarded in between
+  order.age();
+  assert.deepEqual([handed, [...order.drained()], attempt.signal.aborted], [[], [], true]);
 });
 
 test("a salvage finishes a file that the section has begun", async () => {
