@@ -15,9 +15,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA80](WA80.md): After a whole section is restored, a TypeScript client with hundreds of recipients gives up some messages as "may have arrived" that no node had seen when it noticed. (no test)
 - [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
-- [WA53](WA53.md): Mail that is discarded while a slow reader has it in hand is counted as missed, and is still read. The false count can hide a later loss from that reader, but not from a drain. (`TestMailThatIsStillYieldedIsNotMissed`)
 - [WA43](WA43.md): If a device was removed under 626e01b6, and another has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
-- [RV4](RV4.md): After an outage of over five hours, a hostile member with the secrets of an expired key can stop a stream whose recipient has discarded that sender's mail. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
 - [LO74](LO74.md): If a rollback of its section loses part of a gateway's key log, and the gateway stops before it has written that again, or had not written that part in this run, a later loss of its state lets those keys be sent twice. (`TestALogIsWholeAfterARollbackThatNoWriterHasNoticed`)
 - [GS3](GS3.md): If a gateway's disk is lost with unsent messages that are claimed in its key log and in no backup, only plain messages that are posted again in order arrive. The keys of the others, and of those behind them, get 410. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -97,8 +96,8 @@ func TestARivalOfReadMailThatFewRememberIsNotAccepted(t *testing.T) {
 }
 
 // inventedAck revives a network in which a liar has reported an inbox at an invented position, with a certificate under
-// the source's expired key. The recipient has acknowledged that position, as it would to discard mail. The source has
-// accepted a third message.
+// the source's expired key. The recipient has acknowledged that position, as a client would that discards mail
+// without checking headers. The source has accepted a third message.
 func inventedAck(t *testing.T) (*network, *writer) {
 	w := restoringNetwork(t, 1, 9)
 	home, far, s := w.nodes[:9], w.nodes[9:], w.writer(0)
@@ -136,8 +135,9 @@ func TestAnInventedAckGetsNoReceipt(t *testing.T) {
 			t.Errorf("a member of the source has dropped accepted mail, for a receipt of message %d", e.Released.Number)
 		}
 	}
-	stuck := w.box(w.nodes[0], mail.Outbox, s).Held() > 0
-	knownbug.Expect(t, "RV4", "has no receipt", knownbug.If(stuck, "the accepted message has no receipt"))
+	if w.box(w.nodes[0], mail.Outbox, s).Held() == 0 {
+		t.Error("the source no longer holds the accepted message")
+	}
 }
 
 // The member has messages 3 to 6 as unverified, and the recipient has acknowledged the fourth.
