@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/steadyfile"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -15,8 +16,12 @@ import (
 // tablePost has, by salt, each letter with an envelope that has not ended.
 const tablePost = 'E'
 
+// ErrFileChanged refuses content that is a file to which another program is writing. Nothing is saved or sent.
+var ErrFileChanged = steadyfile.ErrChanged
+
 // Post is Send for a letter with an envelope, whose content may be a whole file of up to mail.MaxFile bytes. It sets
 // the envelope's Size, and its Sent unless that is given. Larger content fails with mail.ErrFileTooLarge.
+// An *os.File fails with ErrFileChanged if it changes while it is read, or within 100 ms of its last change.
 //
 // A file is copied to the client's directory before Post returns, and goes on from where it was after a crash. It has
 // one receipt, and arrives as one letter. Until it has ended, Send and Post to the same recipient wait.
@@ -42,7 +47,7 @@ func (c *Client) queuePost(ctx context.Context, to Identity, e mail.Envelope, co
 	if !c.config.Raw {
 		p.opening.Seed = new(postSeed(c.config.Network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
-	sending, err := p.start(ctx, content)
+	sending, err := p.start(ctx, steadyfile.Reader(content))
 	if err != nil {
 		p.copy.remove()
 	}

@@ -188,7 +188,8 @@ func (g *Gateway) queueContent(ctx context.Context, r *record) (*client.Sending,
 		return nil, err
 	}
 	defer body.Close()
-	return g.client.QueuePost(ctx, r.To, *r.Envelope, body)
+	// The digest has been checked, so the client need not watch the file for a writer.
+	return g.client.QueuePost(ctx, r.To, *r.Envelope, struct{ io.Reader }{body})
 }
 
 // dossierOf returns an outcome's receipt, if that is for a record's message. All the client's work waits while a

@@ -18,3 +18,13 @@ export function bytesOrBlob(content: Content): Uint8Array | Blob {
   if (kind === "Blob" || kind === "File") return content as Blob;
   throw new TypeError(`content must be a string, an ArrayBuffer, a view of one or a Blob, and not ${kind}`);
 }
+
+/** Reads a Blob. The platform refuses one whose file has changed since it was opened, and does not say why. */
+export async function bytesOf(blob: Blob): Promise<Uint8Array> {
+  try {
+    return new Uint8Array(await blob.arrayBuffer());
+  } catch (cause) {
+    if (!(cause instanceof DOMException) || cause.name !== "NotReadableError") throw cause;
+    throw new Error("the file has changed since it was opened, or can no longer be read", { cause });
+  }
+}

@@ -1,5 +1,6 @@
 import type { Bulk } from "./bulk.js";
 import { checkCallbacks } from "./callbacks.js";
+import { bytesOf } from "./content.js";
 import { Envelope, maxFile, partsOf, plaintextOf } from "./envelope.js";
 import type { Identity } from "./identity.js";
 import { type Delivery, newSalt, type Outbox, type SendOptions } from "./outbox.js";
@@ -80,7 +81,7 @@ export class Posts {
       return this.track(to, this.inTurn(to, () => this.transfer(file, start)));
     }
     let data: Uint8Array | undefined;
-    const read = this.holdUp(to, content.arrayBuffer().then((buffer) => (data = new Uint8Array(buffer))));
+    const read = this.holdUp(to, bytesOf(content).then((bytes) => (data = bytes)));
     return this.inTurn(to, async () => {
       if (!data) throw new NotSavedError(await read.catch((cause) => cause));
       const plaintext = plaintextOf({ envelope, index: 0, data });

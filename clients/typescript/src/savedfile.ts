@@ -1,6 +1,7 @@
 // What the store has of a file that is being sent.
 
 import type { Bulk } from "./bulk.js";
+import { bytesOf } from "./content.js";
 import { endingWord } from "./endings.js";
 import { Envelope, maxFile, partSize, partsOf } from "./envelope.js";
 import { Place, streamID } from "./mail.js";
@@ -36,7 +37,7 @@ export class FileCopy {
   /** Saves the content, and notes its hashes in the file. */
   async write(content: Blob): Promise<void> {
     for (let start = 0; start < content.size; start += pieceSize) {
-      const piece = new Uint8Array(await content.slice(start, start + pieceSize).arrayBuffer());
+      const piece = await bytesOf(content.slice(start, start + pieceSize));
       this.file.sums.push(hash(piece));
       await this.bulk.put(`${fileName(this.file)}-${start / pieceSize}`, piece, true);
     }

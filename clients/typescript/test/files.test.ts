@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { openAsBlob } from "node:fs";
-import { readdir, readFile, writeFile } from "node:fs/promises";
+import { readdir, readFile, utimes, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { directoryStore } from "../src/directory.js";
@@ -103,6 +103,23 @@ describe("files and answers", { timeout: 300_000 }, () => {
     assert.ok(confirmed && envelope?.type === "application/pdf");
     content[0]! ^= 1;
     await assert.rejects(verifyReceiptFile(network, file, { to, payload: content }), InvalidError);
+  });
+
+  test("a file that changes while it is copied is not sent", async (t) => {
+    const [path, kept, bob] = [join(local.dir, "report.bin"), memoryStore(), new Identity()];
+    const put: typeof kept.put = async (name, ...rest) => {
+      if (name.includes("file-")) await writeFile(path, "new", { flag: "r+" });
+      return kept.put(name, ...rest);
+    };
+    await writeFile(path, randomBytes(5 << 20));
+    await utimes(path, 1, 1);
+    const client = await open(t, { store: { ...kept, put } });
+    await assert.rejects(client.post(bob.toString(), await openAsBlob(path)), /file has changed/);
+    await writeFile(path, "small");
+    const small = await openAsBlob(path);
+    await writeFile(path, "larger");
+    await assert.rejects(client.post(bob.toString(), small), /file has changed/);
+    assert.deepEqual(await drain(await open(t, { identity: bob })), []);
   });
 
   for (const kind of ["directory", "memory"]) {
