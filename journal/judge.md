@@ -50,10 +50,26 @@ This also ended the case of [EX2](bugs/EX2.md) that had a test, so that test now
 **A source that certifies nothing in doubt**, until the destination says how far it has come, would have kept every certificate unique. It was dropped by reading: an inbox's hearsay waits for the source, so the two ends would wait for each other.
 
 **The neighbour, and not the destination, certifies stranded mail.** It follows the source's chain at every beat, so it knows whether a key is the last. A distant section's head is often stale, and hostile relays could keep it so.
-If the last key's quorum turns hostile, it can choose between a sender's rivals. A revival trusts that quorum with much more, but the key before and a neighbour that was cut off are new exposure. It is in [the limits](../docs/limits.md#sending-and-reading).
+If the last key's quorum turns hostile, it can choose between a sender's rivals. A revival trusts that quorum with much more, but the key before and a neighbour that was cut off are new exposure.
 
 **A drain names what it lacks** ([PL1](bugs/PL1.md)). Mail that an inbox has only as hearsay may be forged or may have a receipt, and its source may never say which. The drain used to stay open, and every ranked stream of every sender waited with it.
 Each stream now has its own quorum. To name whatever any member names lets one liar fail every drain, and to name only what a third name misses mail, as the model shows. The answer has a field and a signed purpose of its own, so that a reader which knows nothing of it never takes it for "complete".
+
+## The neighbour no longer certifies
+
+That exposure became [KN5](bugs/KN5.md): the security model gives the attacker every expired key, and here one decided what a reader got.
+
+| Option | Result |
+|---|---|
+| Keep it, as a limit | A wrong answer within the assumptions about keys, to save an operator's command. |
+| Demand the word of over a third of the last key's members as well | They are the holders of the expired key. By reading, nothing is gained. |
+| Delete it | The mail waits for a rescue. Chosen. |
+
+The path began only when the key had expired, and a rescue can take effect ten minutes later. The section needs that rescue anyway, for all its other mail. So what is lost is delivery in a network whose operators never act.
+Five tests had demanded the path. Four now demand the same mail after a revival or a rescue, and the test of when a neighbour may sign became one that it never does.
+The model's stranded source now does not finish, and the neighbour is a planted flaw.
+
+An inbox that a release has stored may hold a neighbour's certificate, so members still copy those from each other. They take no new mail with one.
 
 ## What was not deleted
 

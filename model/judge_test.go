@@ -82,8 +82,6 @@ type passage struct {
 	Rooted, Read, Acknowledged place
 	// Evidence under live keys. A receipt is Final or Partial.
 	Certified, Provisional, Final, Partial placeSet
-	// Expired has the certificates of the source's last key, once it is stranded.
-	Expired placeSet
 	// What the sender has ever been told.
 	Accepted, Receipted placeSet
 	// Misread says that the reader has taken a rival of what had been promised by then.
@@ -128,9 +126,7 @@ const (
 	longerRivalWins  flaw = "provisional mail replaces a rival in a root"
 	readsProvisional flaw = "a reader takes a provisional certificate"
 	staysOnItsChain  flaw = "a reader takes no rival of what it has read"
-	noNeighbour      flaw = "no neighbour certifies stranded mail"
-	neighbourSignsIt flaw = "a neighbour certifies whatever the sender has signed"
-	lastKeyLeaks     flaw = "the members of a stranded section's last key turn hostile"
+	lastKeyLeaks     flaw = "a neighbour certifies stranded mail on the word of an expired key"
 )
 
 const (
@@ -205,7 +201,7 @@ func (j judging) Moves(s passage, unsorted mover[passage]) {
 	switch {
 	case s.Era == early && j.dies:
 		next := s
-		next.Era, next.Expired, next.Certified, next.Source = stranded, s.Certified, 0, [3]sourceBox{}
+		next.Era, next.Certified, next.Source = stranded, 0, [3]sourceBox{}
 		move("strand the source", false, next)
 	case s.Era == early:
 		j.revive(s, move)
@@ -252,10 +248,9 @@ func (j judging) atSource(s passage, p place, move mover[passage]) {
 	}
 }
 
-// certifyStranded is the neighbour's round. The expired certificate can only make it refuse.
+// certifyStranded is a neighbour's round. The attacker has the expired key, and so a certificate for whatever is signed.
 func (j judging) certifyStranded(s passage, p place, move mover[passage]) {
-	shown := s.Expired.has(p) || j.flaw == neighbourSignsIt || j.flaw == lastKeyLeaks
-	if next := s; s.Signed.has(p) && shown && j.flaw != noNeighbour {
+	if next := s; s.Signed.has(p) && j.flaw == lastKeyLeaks {
 		next.Provisional = s.Provisional.with(p)
 		move("the neighbour certifies "+p.String(), s.Accepted.has(p), next)
 	}
@@ -384,7 +379,7 @@ func TestTheDestinationJudges(t *testing.T) {
 	t.Parallel()
 	check(t, "a revival", judging{rivals: true, hindsight: true}, "")
 	check(t, "a revival with a lost disk", judging{rivals: true, loses: true}, "")
-	check(t, "a stranded source", judging{rivals: true, dies: true, hindsight: true}, "")
+	check(t, "a stranded source waits for a rescue", judging{rivals: true, dies: true, hindsight: true}, stuck)
 	for f, verdict := range map[flaw]string{
 		forgetsQuietly: rivalPromised, dropsQuietly: rivalPromised, rootDropsDoubt: rivalPromised,
 		anyReceiptClears: rivalPromised, acceptsInDoubt: rivalPromised, judgesByHeads: rivalPromised,
@@ -396,8 +391,7 @@ func TestTheDestinationJudges(t *testing.T) {
 	for _, f := range []flaw{silentInDoubt, rootsAForgery} {
 		check(t, string(f), judging{flaw: f}, stuck)
 	}
-	check(t, string(noNeighbour), judging{flaw: noNeighbour, dies: true}, stuck)
-	check(t, string(neighbourSignsIt), judging{flaw: neighbourSignsIt, rivals: true, dies: true}, rivalRead)
+	check(t, string(lastKeyLeaks), judging{flaw: lastKeyLeaks, rivals: true, dies: true}, rivalRead)
 }
 
 // A reader takes mail on the source's certificate, before any inbox need have it.
@@ -405,10 +399,4 @@ func TestAPromisedRivalOfMailThatWasReadIsReadToo(t *testing.T) {
 	t.Parallel()
 	check(t, "a revival with a lost disk", judging{rivals: true, loses: true, reads: true}, "")
 	check(t, string(staysOnItsChain), judging{flaw: staysOnItsChain, rivals: true, loses: true, reads: true}, stuck)
-}
-
-// This is a limit: to all but the source, such a history looks like one in which the rival was accepted.
-func TestAStrandedSectionThatTurnsHostileChoosesBetweenRivals(t *testing.T) {
-	t.Parallel()
-	check(t, string(lastKeyLeaks), judging{flaw: lastKeyLeaks, rivals: true, dies: true}, rivalRead)
 }

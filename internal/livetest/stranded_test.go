@@ -12,10 +12,12 @@ import (
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 // A section accepts mail while the recipient's is down, and is then lost with its senders. Three of its seven members
-// come back after its key has expired. Any three include one of the five that have accepted the mail.
+// come back after its key has expired, and are rescued.
+// Any three include one of the five that have accepted the mail.
 func TestSurvivorsSendOnTheMailOfASectionThatIsLost(t *testing.T) {
 	slow.BesideIfRoom(t)
 	if testing.Short() {
@@ -66,11 +68,16 @@ func TestSurvivorsSendOnTheMailOfASectionThatIsLost(t *testing.T) {
 	}
 
 	restartSurvivors()
+	for _, survivor := range source[:3] {
+		l.awaitStatus(survivor.API, "an answer", func(call.Status) bool { return true })
+	}
+	anchor := net.Nodes()[0]
+	l.lanternet(0, "", "rescue", "--yes", "--dir", string(net.Dir(anchor.ID)), "--node", anchor.API)
 	began := time.Now()
 	for len(l.drain(bob)) < len(want) {
 		time.Sleep(time.Second)
 	}
-	t.Logf("the mail came %v after the survivors", time.Since(began).Round(time.Second))
+	t.Logf("the mail came %v after the order", time.Since(began).Round(time.Second))
 	if got := l.drain(bob); !slices.Equal(got, want) {
 		t.Errorf("the recipient reads %q", got)
 	}

@@ -1,6 +1,6 @@
 # HG11. Accepted mail stays in an expired section that renewed its key while it was cut off
 
-State: fixed.
+State: gone, with the neighbours' certificates ([KN5](KN5.md)).
 
 **Found by.** An independent test of order and streams, on real processes, in 3 of 3 runs.
 
@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A neighbour already polls the survivors, and holds their links as candidates. `Atlas.Stranded` now takes a certificate under an expired key to which those lead from the last that it has accepted. It accepts no key by that.
 
-**Test.** Two cases of `TestStrandedMailIsDeliveredAndRead`, and `TestOpenBugs/HG11` on real processes.
+**Test.** Two cases of `TestStrandedMailIsDeliveredAndRead`, and `TestOpenBugs/HG11` on real processes. They now demand the mail after a revival or a rescue.
 
 **Cost.** None. Only a quorum of the last key can make such links, and it could sign the certificate itself.

@@ -1,28 +1,18 @@
-# KN5. Accepted mail can stay stranded in a section that has lost its quorum
+# KN5. The quorum of an expired key could choose between two rival messages
 
-State: open.
+State: fixed.
 
 **Found by.** A review of what the fixes of [PT2](PT2.md), [BK7](BK7.md), [PL1](PL1.md) and [PL2](PL2.md) admit.
 
-**How it showed.** A section accepted mail, changed its key twice without certifying that mail again, and lost its quorum. The mail did not leave, though its destination was healthy.
+**How it showed.** A restored sender had signed two messages for one position, and its section had accepted the first. The section stopped, and its key expired. Whoever held that key then had a neighbour certify the second.
 
-These parts are known from those files:
+**Cause.** Neighbours certified a stopped section's mail on a certificate under its expired key, though the attacker is assumed to hold every such key.
+No check can mend that. If the holders of the first message are down, a neighbour sees the same whichever was accepted.
 
-- Mail also stays if its recipient is in the stopped section.
-- Mail that its source cannot certify again reaches a reader only by a salvage.
-- A forger that was given over 768 KiB of a stream can stop that stream.
-- A hostile quorum of a section's expired last key can choose between a restored sender's rival messages.
+**Fix.** That path is gone ([the journal](../judge.md#the-neighbour-no-longer-certifies)). No member signs for another section's mail, and no inbox takes new mail with a neighbour's certificate.
 
-**Cause.** A neighbour certified stranded mail only under the source's last key, or that key's parent.
+This file once held three more parts. Mail for a recipient in the stopped section waits for a rescue, which is [KN11](KN11.md). Mail that its source cannot certify again is in [the limits](../../docs/limits.md#rollbacks). A forger can stop a stream, which [PL2](PL2.md) describes.
 
-**Fix.** The part that showed is fixed. A neighbour takes a certificate under any key that was live when the last was born, and under [later ones](HG11.md). The four other parts are open.
+**Test.** `TestAnExpiredQuorumCannotChooseBetweenRivals`, `TestAnInboxTakesNoNeighboursCertificate` and `TestStrandedMailIsDeliveredAndRead`, in `internal/protocol/core`.
 
-No fix is possible for the first without a rescue: a receipt is a quorum's signature of the recipient's section ([KN11](KN11.md)). After a rescue that mail arrives.
-
-Nor is one for the last, short of leaving all such mail stranded. Take a restored sender that has signed two messages for one position. In one history the section accepted the first, and its quorum later certifies the second with the expired key. In the other it accepted the second. If the holders of the first are down, a neighbour sees the same in both.
-
-Nothing new has been tried for the other two.
-
-**Test.** The cases of `TestStrandedMailIsDeliveredAndRead` with old certificates must pass. `TestAnExpiredQuorumCannotChooseBetweenRivals`, in `internal/protocol/core`, is expected to fail.
-
-**Cost.** The quorum of any key of the section's last six hours can now make that choice, and not only those of the last two.
+**Cost.** Accepted mail in a section that has lost its quorum used to leave by itself once the key had expired. It now waits for the rescue, which can take effect ten minutes after that ([KN11](KN11.md), [K26](K26.md)).

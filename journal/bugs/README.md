@@ -13,7 +13,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source does not return it promptly. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
 - [WA79](WA79.md): A message that is saved after its sender's section was restored, and before its client has noticed, can be given up as "may have arrived". Its sender is told. (`TestMailSavedAfterARollbackArrives`)
 - [WA80](WA80.md): After a whole section is restored, a TypeScript client with hundreds of recipients gives up some messages as "may have arrived" that no node had seen when it noticed. (no test)
-- [KN5](KN5.md): A hostile quorum of a stopped section's expired key can choose between two messages that a restored sender signed for one position. Mail that its source cannot certify again reaches a reader only by a salvage. (`TestAnExpiredQuorumCannotChooseBetweenRivals`)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA43](WA43.md): If a device was removed under 626e01b6, and another has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
@@ -28,7 +27,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A section stops, or refuses new mail
 
-- [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
+- [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. Mail that it has accepted may wait as long. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [HG74](HG74.md): If most of a section restarts while no neighbour has a quorum, it makes no key until one has, or the anchors' operators run `lanternet rescue`. If it was in a handover, or a member is away, even its own mail waits. `status` says so, and nothing is lost. (`TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideDeadNeighboursMakesKeys`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One dead member is enough if it and those that return with old or empty disks are over a third. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`, `TestASectionOutlivesOneDeathAndAThirdOfItsDisks`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)

@@ -19,7 +19,8 @@ func (a *Atlas) Admits(attestation *mail.Attestation) error {
 	return a.doubtful(key, attestation)
 }
 
-// evident is certified for the far end's evidence. A neighbour or the destination may make that in the source's place.
+// evident is certified for the far end's evidence. The destination may make that in the source's place.
+// An inbox that a release has stored may also hold a neighbour's.
 func (a *Atlas) evident(key chain.Trusted, attestation *mail.Attestation) error {
 	switch {
 	case attestation.ByDestination():
@@ -42,8 +43,8 @@ func (a *Atlas) Storable(attestation *mail.Attestation) error {
 	if err != nil {
 		return err
 	}
-	if a.displaces(attestation) {
-		return errNotStranded
+	if attestation.ByNeighbour() && !attestation.ByDestination() {
+		return fmt.Errorf("%w: no neighbour certifies mail in its source's place", chain.ErrInvalid)
 	}
 	return a.evident(key, attestation)
 }

@@ -75,42 +75,53 @@ func handInAccepted(t *testing.T, holderThen string, count int) {
 // The only holder returns with more than it can hand back at once, and gets no seat.
 func TestAHolderWithoutASeatHandsAllBack(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ streams, count, size int }{"streams": {100, 1, 1}, "pieces": {1, 10, 50_000}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newNetwork(t, 1)
-			all, far, holder := w.nodes, w.nodes[seats:], w.nodes[seats-1]
-			w.run(10 * time.Second)
-			stop(all)
-			var writers []writer
-			for i := range c.streams {
-				s := w.writer(byte(i))
-				messages := s.write(1, 1)
-				w.record(far, &s, messages)
-				messages = append(messages, s.write(c.count, c.size)...)
-				later := s
-				w.keep(holder, s, append(messages, later.write(1, 1)...), 1, 1+c.count, 1+c.count)
-				writers = append(writers, s)
-			}
-			w.nodes = slices.Concat(all[:seats-1], far)
-			w.reviveWithout(holder, true)
-			w.run(5 * time.Minute)
+	t.Run("pieces", func(t *testing.T) {
+		t.Parallel()
+		if !handBackInTime(t, 0, 1, 10, 50_000) {
+			t.Error("some accepted mail has not arrived")
+		}
+	})
+	t.Run("streams", func(t *testing.T) {
+		t.Parallel()
+		// Whether a stream is late depends on the nodes' random draws, which the moment of their start decides.
+		late := false
+		for shift := 0; shift < 12 && !late; shift++ {
+			late = !handBackInTime(t, time.Duration(shift)*137*time.Millisecond, 100, 1, 1)
+		}
+		knownbug.Expect(t, "HG100", "is late", knownbug.If(late, "some accepted mail is late"))
+	})
+}
 
-			w.nodes, w.pass = all, losing[*peer.Join]
-			w.start(holder)
-			w.run(30 * time.Second)
-			late := func() bool {
-				return slices.ContainsFunc(writers, func(s writer) bool { return w.recordedAt(far, &s) < seats })
-			}
-			if c.streams > 1 {
-				knownbug.Expect(t, "HG100", "is late", knownbug.If(late(), "some accepted mail is late"))
-				w.run(3 * time.Minute)
-			}
-			if late() {
-				t.Error("some accepted mail has not arrived")
-			}
-		})
+// handBackInTime reports whether all the mail arrives within 30 s. It must arrive three minutes later.
+func handBackInTime(t *testing.T, shift time.Duration, streams, count, size int) bool {
+	w := newNetwork(t, 1)
+	all, far, holder := w.nodes, w.nodes[seats:], w.nodes[seats-1]
+	w.run(10*time.Second + shift)
+	stop(all)
+	var writers []writer
+	for i := range streams {
+		s := w.writer(byte(i))
+		messages := s.write(1, 1)
+		w.record(far, &s, messages)
+		messages = append(messages, s.write(count, size)...)
+		later := s
+		w.keep(holder, s, append(messages, later.write(1, 1)...), 1, 1+count, 1+count)
+		writers = append(writers, s)
 	}
+	w.nodes = slices.Concat(all[:seats-1], far)
+	w.reviveWithout(holder, true)
+	w.run(5 * time.Minute)
+
+	w.nodes, w.pass = all, losing[*peer.Join]
+	w.start(holder)
+	late := func(s writer) bool { return w.recordedAt(far, &s) < seats }
+	if w.run(30 * time.Second); !slices.ContainsFunc(writers, late) {
+		return true
+	}
+	if w.run(3 * time.Minute); slices.ContainsFunc(writers, late) {
+		t.Error("some accepted mail has not arrived")
+	}
+	return false
 }
 
 // Both ends have lost some letters that had receipts. Their holder goes for good at the moment that it may.

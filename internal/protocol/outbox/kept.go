@@ -95,12 +95,9 @@ func (c *coordinator) renewLarge(d *pendingDelivery) {
 // can be had, and reports whether it could. What is too large for an offer goes by the relays, one outbox in a turn.
 func (c *coordinator) carryKept(d *pendingDelivery) bool {
 	a := c.Ledger.Get(mail.Outbox, d.stream).Certificate
-	counts := a != nil && c.Atlas.Counts(a.Key) && !c.Atlas.FoundersSum(a)
-	return counts && c.carryWith(d, a)
-}
-
-func (c *coordinator) carryWith(d *pendingDelivery, a *mail.Attestation) bool {
 	switch {
+	case a == nil || !c.Atlas.Counts(a.Key) || c.Atlas.FoundersSum(a):
+		return false
 	case a.Position.Number <= c.reach(c.Ledger.Get(mail.Outbox, d.stream)).Number:
 		c.offerWith(d, a, nil)
 	case c.relayedLarge:

@@ -1,6 +1,6 @@
 """A section accepts mail and renews its key during a cut, and loses power. Two of four return after that key's expiry.
 
-In the control the power fails before the renewal.
+The operator then orders a rescue. In the control the power fails before the renewal.
 """
 
 import time
@@ -42,11 +42,14 @@ def show() -> str | None:
     time.sleep(63)
     for node in source[:2]:
         node.start()
+    assert until(30, lambda: all(node.status() for node in source[:2])), "the survivors do not answer"
+    if destination[0].rescue().returncode != 0:
+        return "the operator can make no order"
     if until(60, lambda: drain("bob", "--keep") == ["one", "two"], 2):
         return None
     assert all(node.status()["held"] == 1 for node in source[:2]), "the survivors do not hold the message"
     assert all_ready(destination, 10)
-    return "an accepted message has not arrived 60 s after two of its holders returned"
+    return "an accepted message has not arrived 60 s after the rescue of two of its holders"
 
 
 run(show)
