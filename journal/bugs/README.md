@@ -11,8 +11,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source does not return it promptly. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [WA79](WA79.md): A message that is saved after its sender's section was restored, and before its client has noticed, can be given up as "may have arrived". Its sender is told. (`TestMailSavedAfterARollbackArrives`)
-- [WA80](WA80.md): After a whole section is restored, a TypeScript client with hundreds of recipients gives up some messages as "may have arrived" that no node had seen when it noticed. (no test)
 - [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
 - [WA43](WA43.md): If a device was removed under 626e01b6, and another has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
 - [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
@@ -105,4 +103,4 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [HG121](HG121.md): The simulator can report a failure of liveness when an anchor is run twice and one copy falls behind. No honest node is behind. (`TestTheSeedInWhichAnAnchorFellBehindItsTwin`)
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
 - [KN17](KN17.md): Of about 800 planted bugs, the tests miss 21. (`make mutants`)
-- [KN16](KN16.md): Seven open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Six open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

@@ -1,6 +1,6 @@
 # WA79. Mail that is saved just after a restore can be given up
 
-State: open.
+State: fixed.
 
 **Found by.** `make everyday ONLY=restore-all`, in two of four runs after the fix of [WA76](WA76.md).
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** A running client learns of a rollback only when members refuse a message for a gap. It cannot move a message that a node has seen, since it does not know that the restore came first.
 
-**What was tried.** WA76 keeps back what is saved once the client knows. Nothing was built for the rest. The rank check could also ask whether the outbox reaches the stream's last receipt. That changes the question before every message, in the nodes and both clients, and its words must [stay alike](../rank-checks.md) while receipts spread.
+**Fix.** A quorum checks each message's rank before any node sees the message. That question now also asks whether the outbox reaches the stream's last receipt, so it adds no round. If it does not, the message moves to a new stream. The heads may differ among members without spoiling their [agreement on the rank](../rank-checks.md).
 
-**Test.** `TestMailSavedAfterARollbackArrives` is expected to fail. `TestRollback/AnIdleSender` checks today's answer, and must change with a fix.
+**Test.** `TestMailSavedAfterARollbackArrives` and `TestRollback/AnIdleSender` in `client`, and `rollback.test.ts`. Each demands the receipt, and the letter in the mailbox. After four real nodes were restored, TypeScript delivered none of 600 messages before (three runs), and all 600 after (five runs).
+
+**Cost.** A message that was checked before the restore, and shown after it, still ends as "may have arrived". That is true, since its client cannot tell which came first. By reading, a hostile member can hide the rollback from the check, with the same result.

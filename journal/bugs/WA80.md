@@ -1,6 +1,6 @@
 # WA80. After a rollback, TypeScript gives up some mail that it could have moved
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of the fix of [WA76](WA76.md), on real processes.
 
@@ -8,6 +8,6 @@ State: open.
 
 **Cause.** By reading: `outbox.ts` tests `mayBeLost` before it waits for the window, and `batch` always takes the first message.
 
-**Fix.** None has been tried.
+**Fix.** The client tests it at the moment at which it would show the message. With that change alone, the messages that were given up after the client knew fell from between 83 and 194 of 600 to none.
 
-**Test.** [None in CI](KN16.md).
+**Test.** "after a rollback, all the new mail to 600 recipients arrives", in `clients/typescript/test/rollback.test.ts`.
