@@ -56,6 +56,7 @@ func (l *load) openAll() error {
 func (l *load) connect(ctx context.Context, deadline time.Time) error {
 	parties := l.Connecting()
 	l.progress("connecting %d clients", len(parties))
+	defer l.timed("connecting")(len(parties))
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var group errgroup.Group

@@ -67,6 +67,11 @@ func TestSmoke(t *testing.T) {
 			t.Errorf("no node counted a %v", item)
 		}
 	}
+	// This fails if the protocol takes a path that package journey does not know.
+	waits := r.Waits[len(r.Waits)-1]
+	if whole := waits.Phases[len(waits.Phases)-1].Took; whole.Count != r.Delivered || waits.Usual["untraced"] > whole.P50/10 {
+		t.Errorf("the messages were not followed: %+v", waits)
+	}
 }
 
 // A runner that passed everything would pass the smoke test too.

@@ -85,8 +85,12 @@ func (m *machines) busy() []time.Duration {
 
 // stolen returns the time that a hypervisor has withheld from the nodes' cores, and how many those are.
 func (r *run) stolen() (sum time.Duration, count int) {
+	cpus := r.NodeCPUs
+	if len(cpus) == 0 {
+		cpus = process.OwnCPUs()
+	}
 	for cpu, core := range process.Cores() {
-		if len(r.NodeCPUs) == 0 || slices.Contains(r.NodeCPUs, cpu) {
+		if slices.Contains(cpus, cpu) {
 			sum, count = sum+core.Stolen, count+1
 		}
 	}

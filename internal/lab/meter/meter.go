@@ -151,6 +151,9 @@ func (m *Meter) Trace(subject any, size int, sent env.Traffic) {
 	}
 }
 
+// Sending implements env.Tracer. Trace has the totals, which are all that a meter needs.
+func (m *Meter) Sending(quorum.PublicKey, peer.Message, bool) {}
+
 func (m *Meter) closeFrame() {
 	f := m.frame
 	if !f.open {

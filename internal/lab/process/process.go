@@ -26,6 +26,7 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/journey"
 	"github.com/lanternet/lanternet/internal/lab/meter"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -46,6 +47,7 @@ type Spec struct {
 	RTT                    workload.RoundTrips
 	Hardware               workload.Hardware
 	Cuts                   [][]quorum.PublicKey
+	Followed               journey.Sample
 	Verbose                bool  // log at debug level
 	CPUs                   []int // the only cores to use, if there are any
 }
@@ -91,6 +93,7 @@ var ErrExited = errors.New("the node's process has exited")
 type Process struct {
 	spec    Spec
 	cmd     *exec.Cmd
+	began   time.Time
 	meters  *meters
 	orders  chan order
 	reports chan report
@@ -100,6 +103,7 @@ type Process struct {
 	asking  sync.Mutex
 	mu      sync.Mutex
 	usage   Usage
+	waits   Waits
 	attacks map[attack.Kind]attack.Counts
 }
 
@@ -109,6 +113,7 @@ const queuedOrders = 256
 // Start starts a node. Its log is appended to node.log in its directory.
 func Start(spec Spec) (*Process, error) {
 	p := &Process{spec: spec, orders: make(chan order, queuedOrders), reports: make(chan report, 1), done: make(chan struct{})}
+	p.began = time.Now()
 	if err := os.MkdirAll(string(spec.Dir), 0o700); err != nil {
 		return nil, err
 	}
@@ -331,13 +336,39 @@ func (p *Process) AddDetail(kinds *meter.Kinds, syncs *cost.Syncs) {
 	}
 }
 
+// Waits are a process's times since it started.
+type Waits struct {
+	Lived time.Duration
+	CPU   time.Duration // for which its threads were ready to run, and did not
+}
+
+// Waits reads a file for each thread. Once the process has exited, it returns the last reading.
+func (p *Process) Waits() Waits {
+	var waited time.Duration
+	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.cmd.Process.Pid)) // the pattern is valid
+	for _, file := range files {
+		var ran, ready time.Duration
+		text, _ := os.ReadFile(file)
+		_, _ = fmt.Sscan(string(text), &ran, &ready) // a thread that has ended adds nothing
+		waited += ready
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.Exited() {
+		p.waits = Waits{time.Since(p.began), max(p.waits.CPU, waited)}
+	}
+	return p.waits
+}
+
 // Usage is what a process has used since it started.
 type Usage struct {
 	CPU         time.Duration // the operating system's figure
 	PacketCPU   time.Duration // the part of that which was the hardware's price for packets
-	PeakBytes   int64         // likewise, of resident memory
-	PeerBytes   int64         // sent to other nodes, with TLS's own
-	APIBytes    int64         // to and from applications
+	SendCPU     time.Duration // the part that went on writing frames
+	SyncWait    time.Duration
+	PeakBytes   int64 // of resident memory
+	PeerBytes   int64 // sent to other nodes, with TLS's own
+	APIBytes    int64 // to and from applications
 	Work        cost.Work
 	Connections int64 // with other nodes, at present
 }
@@ -354,7 +385,8 @@ func (p *Process) Usage() Usage {
 	}
 	u.PeakBytes = max(u.PeakBytes, m.peakBytes.Load())
 	u.PeerBytes, u.APIBytes = m.peerBytes.Load(), m.apiBytes.Load()
-	u.PacketCPU = time.Duration(m.packetCPU.Load())
+	u.PacketCPU, u.SendCPU = time.Duration(m.packetCPU.Load()), time.Duration(m.sendCPU.Load())
+	u.SyncWait = time.Duration(m.syncWait.Load())
 	u.Work, u.Connections = m.work.Read(), m.connections.Load()
 	return *u
 }

@@ -25,6 +25,24 @@
 //     that holds the applications.
 //   - node_work_per_message and client_work_per_message count what package cost has prices for.
 //
+// # Where the time goes
+//
+// Real nodes follow about 8,000 messages along their critical paths. Package journey defines the phases and the
+// activities. "Least" is the emulated delay on the same path, which is what would be left if all else took no time.
+//
+// A machine has finished a stretch when all the mail that it scheduled there has receipts, and a fault's backlog
+// when that holds for the mail until 2 s after the fault. Those times count from the stretch's end and from the fault.
+// The last tenth of the machines are each put down to the first of these that holds.
+//
+//	a fault             one came while the machine's last message was on its way
+//	more work           1.5 times the median's messages, letters, clients or nodes
+//	a slow machine      a hypervisor withheld a tenth of its cores' time
+//	a full machine      its cores were 90% busy
+//	waiting for others  none of these
+//
+// Of the cores' time, computing is the protocol's turns, and sending is TLS and the writes to peers. The nodes' rest
+// is reading, the API, the store and the runtime. A node's wait for a CPU is the sum over its threads.
+//
 // # Work by kind
 //
 // Each span of a report divides its work into kinds. The table shows the largest.

@@ -79,6 +79,8 @@ type Report struct {
 	NodeWork    map[string]float64 `json:"node_work_per_message"`
 	ClientWork  map[string]float64 `json:"client_work_per_message"`
 	Stretches   []Part             `json:"stretches,omitempty"`
+	Waits       []Waits            `json:"waits,omitempty"`
+	Tails       []Tail             `json:"tails,omitempty"`
 	Timeline    []Moment           `json:"timeline"`
 }
 
@@ -153,6 +155,8 @@ func (s *Summary) merge(other *Summary) {
 		sum.Add(counts, 1)
 		s.Attacks[name] = sum
 	}
+	s.Journeys.Add(other.Journeys)
+	s.Finishes = append(s.Finishes, other.Finishes...)
 	s.Serving = append(s.Serving, other.Serving...)
 	s.Stages.Add(other.Stages, 1)
 	s.Connections.merge(other.Connections)
@@ -209,6 +213,7 @@ func (s *Summary) report() *Report {
 	r := &Report{
 		Pass: len(violations.Counts) == 0, Violations: describe(violations), ViolationCounts: violations.Counts, Notes: s.Notes,
 		Startup: s.Startup, Sections: len(sections), Stages: s.Stages, Connections: s.Connections.Spread(), Attacks: s.Attacks,
+		Waits: s.waits(), Tails: s.tails(),
 	}
 	for i, w := range s.Windows {
 		r.Timeline = append(r.Timeline, Moment{(time.Duration(i) * Period).Seconds(), w.InFlight, s.figures(i, i+1)})

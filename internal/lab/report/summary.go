@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/cost"
+	"github.com/lanternet/lanternet/internal/lab/journey"
 	"github.com/lanternet/lanternet/internal/lab/meter"
 	"github.com/lanternet/lanternet/internal/lab/workload"
 )
@@ -54,6 +55,9 @@ type Summary struct {
 	ForksOffered, ForksReported map[string]int
 	// Attacks holds each attacker's own counts.
 	Attacks map[string]Counts
+	// Journeys and Finishes say where the time went.
+	Journeys journey.Log `json:",omitzero"`
+	Finishes []Finish    `json:",omitempty"`
 
 	// These are of the end of the run.
 	Serving     []chain.Ref
@@ -128,6 +132,14 @@ const (
 	// ClientProofBytes and ClientLinks came to senders, with or for their receipts.
 	ClientProofBytes = "client_proof_bytes"
 	ClientLinks      = "client_links"
+	// CoreTime is the time of all cores that a run may use, of which they were Idle for some.
+	CoreTime = "core_ns"
+	Idle     = "idle_ns"
+	// NodeTime is the time of all nodes. The three after it are parts of that, and SendCPU is a part of CPU too.
+	NodeTime = "node_ns"
+	CPUWait  = "cpu_wait_ns"
+	SyncWait = "sync_ns"
+	SendCPU  = "send_cpu_ns"
 	// ClientPackets passed between applications and nodes, either way.
 	ClientPackets = "client_packets"
 )
@@ -152,11 +164,15 @@ func (s *Summary) Window(i int) *Window { return grow(&s.Windows, i) }
 
 // Crossing returns the histogram for paths of n sections, in the stretch that holds a window.
 func (s *Summary) Crossing(window, n int) *Histogram {
+	return grow(&s.Stretches[s.stretchOf(window)].ByCrossed, n)
+}
+
+func (s *Summary) stretchOf(window int) int {
 	i := len(s.Stretches) - 1
 	for s.Stretches[i].First > window {
 		i--
 	}
-	return grow(&s.Stretches[i].ByCrossed, n)
+	return i
 }
 
 // Note adds a remark, unless it has been made or there are many.
@@ -201,7 +217,7 @@ func NewSummary(run string, host, hosts int) *Summary {
 }
 
 // File returns s as gzipped JSON, within its share of the room. If need be it names fewer kinds of work.
-// Then it leaves out links, and so fails the run, since one of them might have had a rival.
+// Then it leaves out its journeys, and then links, and so fails the run, since one of them might have had a rival.
 func (s *Summary) File() []byte {
 	short, room := *s, MaxBytes*max(manyHosts/s.Hosts, 1)
 	file := short.pack()
@@ -210,6 +226,10 @@ func (s *Summary) File() []byte {
 		for i := range short.Windows {
 			short.Windows[i].Kinds = fold(short.Windows[i].Kinds, kinds)
 		}
+	}
+	if len(file) > room {
+		short.Journeys, short.Notes = journey.Log{}, append(slices.Clip(s.Notes), "a host had no room for the messages that it followed")
+		file = short.pack()
 	}
 	for keys := slices.Sorted(maps.Keys(s.Links)); len(file) > room && len(keys) > 0; file = short.pack() {
 		keys, short.Links, short.Violations = keys[:len(keys)*3/4], LinkSet{}, check.Violations{}

@@ -52,6 +52,7 @@ func (r *Report) String() string {
 	for _, line := range slices.Concat(r.Notes, r.Violations) {
 		fmt.Fprintln(&b, line)
 	}
+	r.writeTime(&b)
 	r.writeGist(&b)
 	r.writeMail(&b)
 	if r.Pass {

@@ -85,7 +85,7 @@ func New(config Config, store kv.Store, now time.Time) (Machine, error) {
 
 func start(config Config, store kv.Store, now time.Time) (*node, error) {
 	e := &env.Env{
-		Net: config.Network, Secret: config.Secret, Anchor: config.Anchor, Store: store, Tracer: config.Tracer,
+		Net: config.Network, Secret: config.Secret, Anchor: config.Anchor, Store: store, Port: env.Port{Tracer: config.Tracer},
 		Self: chain.Contact{Key: config.Secret.Public(), Endpoint: config.Endpoint, API: config.API},
 		Rand: rand.New(rand.NewChaCha8(config.Entropy)), Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 	}

@@ -30,7 +30,6 @@ type Env struct {
 	Counters call.Counters
 	Now      time.Time
 	Gauge    load.Gauge
-	Tracer   Tracer // or nil
 
 	Replies []call.Reply
 	Probes  []chain.Contact

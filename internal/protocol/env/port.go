@@ -32,6 +32,8 @@ type Frame struct {
 // Port gathers a turn's messages into as few frames as it can, since a packet
 // costs more than a signature.
 type Port struct {
+	Tracer Tracer // or nil
+
 	frames  []Frame
 	open    map[lane]int // index in frames
 	queued  map[quorum.PublicKey]int
@@ -52,17 +54,17 @@ type waiting struct {
 }
 
 // Send sends a message at the end of the turn.
-func (p *Port) Send(to chain.Contact, m peer.Message) { p.add(to, peer.Encode(m), false) }
+func (p *Port) Send(to chain.Contact, m peer.Message) { p.send(to, m, peer.Encode(m), false) }
 
 // Promise sends a message once all that has been written so far is on disk.
-func (p *Port) Promise(to chain.Contact, m peer.Message) { p.add(to, peer.Encode(m), true) }
+func (p *Port) Promise(to chain.Contact, m peer.Message) { p.send(to, m, peer.Encode(m), true) }
 
 // SendAll sends a message to each of some nodes but this one.
 func (e *Env) SendAll(nodes []chain.Node, m peer.Message) {
 	data := peer.Encode(m)
 	for i := range nodes {
 		if nodes[i].Key != e.Self.Key {
-			e.add(nodes[i].Contact, data, false)
+			e.send(nodes[i].Contact, m, data, false)
 		}
 	}
 }
@@ -71,7 +73,7 @@ func (e *Env) SendAll(nodes []chain.Node, m peer.Message) {
 func (p *Port) PromiseAll(nodes []chain.Node, m peer.Message) {
 	data := peer.Encode(m)
 	for i := range nodes {
-		p.add(nodes[i].Contact, data, true)
+		p.send(nodes[i].Contact, m, data, true)
 	}
 }
 
@@ -99,6 +101,13 @@ func (e *Env) Hurry() {
 
 func (p *Port) waitingFor(to quorum.PublicKey) int {
 	return slices.IndexFunc(p.waiting, func(w waiting) bool { return w.to.Key == to })
+}
+
+func (p *Port) send(to chain.Contact, m peer.Message, data []byte, durable bool) {
+	if p.Tracer != nil {
+		p.Tracer.Sending(to.Key, m, durable)
+	}
+	p.add(to, data, durable)
 }
 
 func (p *Port) add(to chain.Contact, data []byte, durable bool) {
