@@ -85,7 +85,7 @@ func (s *site) storeUnfinishedFiles() {
 	s.call("POST", "?wait=0&name=shop.txt&to="+s.identity("dora"), "file", longFile, 202)
 	s.killInFile("gateway", 1)
 	s.write("alice.txt", longFile)
-	s.start("send", s.lanternet("send", "dora", "--as", "alice", "--file", "alice.txt", "--receipt", "file.json"))
+	s.start("send", s.lanternet("send", "dora", "--as", "alice", "--file", "alice.txt", "--receipt", here+"file.json"))
 	s.killInFile("send", 2)
 	check(s.T, os.Rename(s.path("alice.txt"), s.path("tess.txt")))
 	s.start("tess", s.typescript("1", "post", s.identity("dora"), "tess.txt"))
@@ -159,7 +159,7 @@ func (s *site) listedDevicesGoOn() {
 
 func (s *site) filesArriveWhole() {
 	s.startSharedGateway()
-	s.run("send", "--resume", "--as", "alice", "--receipt", "file.json")
+	s.run("send", "--resume", "--as", "alice", "--receipt", here+"file.json")
 	s.must(s.typescript("1", "flush"))
 	s.token = shopToken
 	s.call("GET", "/file?wait=120", "", "", 200)

@@ -150,7 +150,7 @@ func (s *site) storePendingMail(sending, receiving []string) {
 	s.tessSends(2, "accepted")
 	s.run("send", "bob", "gone 2", "--as", "gone", "--accepted")
 	s.forget("gone")
-	s.exits(3, s.lanternet("send", "bob", "alice 21", "--as", "alice", "--timeout", "8s", "--receipt", "owed.json"))
+	s.exits(3, s.lanternet("send", "bob", "alice 21", "--as=alice", "--timeout=8s", "--receipt", here+"owed.json"))
 
 	// With the sender's section short of a quorum, mail is only saved.
 	s.kill(sending[2:]...)

@@ -18,6 +18,8 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Run("aae01a19-five-hosts", func(t *testing.T) { unpack(t, programs, "aae01a19-five-hosts").ticketedGoesOn(5) })
 		t.Run("626e01b6", func(t *testing.T) { unpack(t, programs, "626e01b6").opensWhole() })
 		t.Run("626e01b6-files", func(t *testing.T) { unpack(t, programs, "626e01b6-files").filesAndStampsOpenWhole() })
+		t.Run("252d2197", func(t *testing.T) { unpack(t, programs, "252d2197").opensWhole() })
+		t.Run("252d2197-files", func(t *testing.T) { unpack(t, programs, "252d2197-files").filesAndStampsOpenWhole() })
 	})
 }
 
@@ -70,7 +72,7 @@ func (s *site) same(what, got, want string) {
 }
 
 func (s *site) sendResumes() {
-	s.run("send", "--resume", "--as", "alice", "--receipt", "owed.json")
+	s.run("send", "--resume", "--as", "alice", "--receipt", here+"owed.json")
 	s.write("content", "alice 21")
 	s.run("verify", "owed.json", "--payload", "content", "--to", "bob")
 	if said := s.run("send", "--resume", "--as", "late", "--json"); strings.Count(said, `"stage":"delivered"`) != 1 {

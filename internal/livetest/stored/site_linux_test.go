@@ -27,6 +27,8 @@ const (
 	// programsVariable names the directory that build has filled. It is set only inside a test's own network.
 	programsVariable = "LANTERNET_STORED_PROGRAMS"
 	gatewayAddress   = "127.0.0.1:21200"
+	// here starts a path that is stored. It is absolute, and names a site's directory wherever that is unpacked.
+	here = "/proc/self/cwd/"
 )
 
 // inOwnNetwork builds a checkout's programs, and has the test run again in a network namespace of its own.
