@@ -12,6 +12,6 @@ State: fixed. It was left by [CL12](CL12.md).
 
 **Test.** "a directory has one client though they are in different containers", in `clients/typescript/test/store.test.ts`. It is skipped where a process cannot make a namespace.
 
-**Cost.** On Linux a store needs `/proc`, and a file system that can hold a socket. Some tools do not copy a directory that has one. Two clients in different containers that start at the same moment may both be refused. Machines that share a directory over a network still do not see each other's lock.
+**Cost.** On Linux a store needs `/proc`, and a file system that can hold a socket. Some tools do not copy a directory that has one. Two clients in different containers that start at the same moment may both be refused. Machines that share a directory over a network do not see each other's lock, which was [LM1](LM1.md).
 
 **Attacked.** A tester attacked it on real processes, and it held in 1,047 contended openings.

@@ -16,7 +16,6 @@ These others are known from the files that are named. They were weighed on paper
 | File | What remains | Why |
 |---|---|---|
 | [HN2](HN2.md) | A rival can replace mail with a receipt, if all its signers that are heard are hostile or have old disks. | No evidence for the true message is then at hand. To wait for every member would let one stop a revival. |
-| [GA6](GA6.md) | Machines that share a TypeScript store over a network do not see each other's lock, and can lose a saved message. | Node has no lock on files. Another machine's socket looks like a crash's, and to honour it would lock a store after each move. Left to try: names of records that two clients cannot share. |
 | [GA3](GA3.md) | A gateway with no state, under another `--key-log`, sends a key again. | It cannot be told from a new second gateway. One log for all was built, and failed. |
 | [DI5](DI5.md) | After a crash, a node's log that has lost its end opens in silence. | A power cut leaves the same bytes. The node catches up before it votes, as with any old disk. |
 | [TR11](TR11.md) | Most anchors together can forge a receipt file. | That is outside the assumptions. A whole chain would not help, since expired keys can sign one. |

@@ -27,8 +27,9 @@ test("a directory has one client at a time", async (t) => {
 });
 
 const apart = ["--user", "--map-root-user", "--net"];
+const inContainers = { skip: spawnSync("unshare", [...apart, "true"]).status !== 0 };
 
-test("a directory has one client though they are in different containers", { skip: spawnSync("unshare", [...apart, "true"]).status !== 0 }, async (t) => {
+test("a directory has one client though they are in different containers", inContainers, async (t) => {
   const base = await mkdtemp(join(tmpdir(), "lanternet-"));
   t.after(() => rm(base, { recursive: true }));
   const directory = join(base, "long".repeat(40));
@@ -43,6 +44,32 @@ test("a directory has one client though they are in different containers", { ski
   await once(other, "exit");
   await (await directoryStore(directory).lock())();
   assert.deepEqual(await readdir(directory), []);
+});
+
+// Another machine's socket refuses, as a crash's does, so the later client takes the store.
+test("a client on another machine changes nothing once its directory is taken", inContainers, async (t) => {
+  const directory = await mkdtemp(join(tmpdir(), "lanternet-"));
+  t.after(() => rm(directory, { recursive: true }));
+  const program = `const { directoryStore } = await import("${new URL("../src/directory.js", import.meta.url)}");
+    const store = directoryStore(process.argv[1]), value = Uint8Array.of(1);
+    await store.lock(); await store.put("kept", value); await store.bulk.names(); console.log("saved");
+    await new Promise((resolve) => process.stdin.once("data", resolve));
+    const changes = [store.put("stream", value), store.delete("kept"), store.bulk.put("piece", value, false), store.bulk.delete("piece")];
+    console.log(JSON.stringify((await Promise.allSettled(changes)).map(({ reason }) => String(reason))));`;
+  const earlier = spawn("unshare", [...apart, process.execPath, "--input-type=module", "-e", program, directory], { stdio: ["pipe", "pipe", "inherit"] });
+  t.after(() => earlier.kill("SIGKILL"));
+  await once(earlier.stdout, "data");
+  for (const name of await readdir(directory)) if (name.startsWith(".lock-")) await rm(join(directory, name));
+
+  const later = directoryStore(directory);
+  t.after(await later.lock());
+  await later.put("stream", Uint8Array.of(2));
+  await later.bulk!.put("piece", Uint8Array.of(2), true);
+  earlier.stdin.write("go on");
+  const outcomes: string[] = JSON.parse(String((await once(earlier.stdout, "data"))[0]));
+  const records = await later.load();
+  assert.deepEqual([records.get("kept")?.[0], records.get("stream")?.[0], (await later.bulk!.get("piece"))[0]], [1, 2, 2]);
+  for (const outcome of outcomes) assert.match(outcome, /another client has taken this store/);
 });
 
 test("a store in a browser has one client at a time", async () => {
