@@ -11,7 +11,7 @@ No check can mend that. If the holders of the first message are down, a neighbou
 
 **Fix.** That path is gone ([the journal](../judge.md#the-neighbour-no-longer-certifies)). No member signs for another section's mail, and no inbox takes new mail with a neighbour's certificate.
 
-This file once held three more parts. Mail for a recipient in the stopped section waits for a rescue, which is [KN11](KN11.md). Mail that its source cannot certify again is in [the limits](../../docs/limits.md#rollbacks). A forger can stop a stream, which [PL2](PL2.md) describes.
+This file once held three more parts. Mail for a recipient in the stopped section waits for a rescue, which is [KN11](KN11.md). Mail that its source cannot certify again is in [the limits](../../docs/limits.md#rollbacks). A forger could stop a long stream, which is [LM4](LM4.md).
 
 **Test.** `TestAnExpiredQuorumCannotChooseBetweenRivals`, `TestAnInboxTakesNoNeighboursCertificate` and `TestStrandedMailIsDeliveredAndRead`, in `internal/protocol/core`.
 

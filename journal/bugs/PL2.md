@@ -17,4 +17,4 @@ If messages are held, the root must keep it. The sender's earlier messages then 
 
 **Test.** `TestNothingIsAcceptedOnAReceiptInDoubt` and the two after it, in `internal/protocol/core`.
 
-**Cost.** If the receipt was genuine, the sender's next message meets a gap and waits for the inbox's receipt, as in [LD21](LD21.md). The earlier messages must come in one call, and fit an offer of 768 KiB together with those that are held. A forger who has been given more than that of one stream, none of it certified, can still stop that stream.
+**Cost.** If the receipt was genuine, the sender's next message meets a gap and waits for the inbox's receipt, as in [LD21](LD21.md). The earlier messages at first had to come in one call, and fit an offer of 768 KiB, which was [LM4](LM4.md).

@@ -293,6 +293,46 @@ func TestNothingIsAcceptedOnAReceiptInDoubt(t *testing.T) {
 	}
 }
 
+// The forger has been given a whole window of the stream, and holds its last message behind the forged receipt.
+// A call with other messages for the same numbers must not get in the way.
+func TestAForgedReceiptStopsNoLongStream(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ count, size, perCall int }{
+		"large":                   {count: 32, size: 60 << 10, perCall: 32},
+		"in several calls":        {count: 32, size: 1, perCall: 5},
+		"large, in several calls": {count: 32, size: 60 << 10, perCall: 5},
+		"many":                    {count: mail.Window, size: 1, perCall: mail.Window},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var s writer
+			var messages []mail.Message
+			w := newQuarantine(t, func(w *quarantine) {
+				s = w.writer(0)
+				messages = s.write(c.count-1, c.size)
+				claimed := s
+				report := stream.Update{Stream: s.stream, Evidence: stream.Evidence{Attestation: w.attest(mail.Inbox, &claimed)}}
+				report.Messages = s.write(1, c.size)
+				messages = append(messages, report.Messages...)
+				_, _ = stream.Open(w.Network, w.home[seats-1].store).Apply(&report, claimed.at)
+			})
+			w.renew()
+			if w.pass = nil; w.box(w.home[0], mail.Outbox, &s).Released.Number == 0 {
+				t.Fatal("the root knows nothing of the receipt")
+			}
+			rival := w.writer(0)
+			w.call(w.home[0], call.Send{Messages: rival.write(5, 2)})
+			var last call.ID
+			for run := range slices.Chunk(messages, c.perCall) {
+				last = w.call(w.home[0], call.Send{Messages: run})
+			}
+			if w.run(30 * time.Second); w.outcome(last) != nil || w.recordedAt(w.far, &s) < 3 {
+				t.Errorf("the stream gets no receipt: %v", w.outcome(last))
+			}
+		})
+	}
+}
+
 // The leader itself forges the receipt.
 func TestAMemberVotesForAReceiptInDoubtOnlyAsUnconfirmedAndBeforeMail(t *testing.T) {
 	t.Parallel()

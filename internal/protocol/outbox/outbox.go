@@ -234,7 +234,7 @@ func (o *Outbox) receive(s *send) {
 			return
 		}
 	}
-	s.earlier = o.earlier(entry, s.messages)
+	s.earlier = earlier(entry, s.messages)
 	if s.last > entry.Head.Number {
 		o.Forwarder.route(s)
 		return
