@@ -150,15 +150,17 @@ func (mx *mixer) filter(time.Duration) {
 func (mx *mixer) fillDisks(time.Duration) {
 	nodes, state := mx.victims(), core.Disk{Full: true, Spent: mx.w.dice.chance(0.5)}
 	mx.w.note("no room", "nodes", nodes, "spent", state.Spent)
-	set := func(state core.Disk) {
-		for _, n := range nodes {
-			if n.room = state; n.Up() {
-				n.input(state)
-			}
+	setRoom(nodes, state)
+	mx.w.outage(nodes, func() { setRoom(nodes, core.Disk{}) }).For(mx.spell())
+}
+
+// setRoom tells some nodes the state of their disks, now and at each start.
+func setRoom(nodes []*Node, state core.Disk) {
+	for _, n := range nodes {
+		if n.room = state; n.Up() {
+			n.input(state)
 		}
 	}
-	set(state)
-	mx.w.outage(nodes, func() { set(core.Disk{}) }).For(mx.spell())
 }
 
 // reshape makes a section split, or ask to merge.
