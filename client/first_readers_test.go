@@ -54,6 +54,28 @@ func TestOneOfTheFirstReadersThatDivideTheGrantsReads(t *testing.T) {
 	}
 }
 
+// A rule that has been accepted cannot be taken back, which is a limit: see docs/limits.md.
+func TestARefusedFirstReaderThatIsListedLaterOnlyHasMailKeptForIt(t *testing.T) {
+	withDevices(t, func(w *world) {
+		w.post("1")
+		winner, refused := w.takes(w.open(client.Config{Secret: bob()}), "1"), w.open(client.Config{Secret: bob()})
+		w.isUnlisted(refused)
+		stream := mail.Stream{Sender: bob().Public(), Recipient: mail.AddressOf(bob().Public())}
+		copy(stream.Nonce[:], mail.RuleNonce)
+		payload := mail.DeviceRule{Kind: mail.DeviceListed, Key: refused.DeviceKey()}.Payload()
+		rule, head := mail.NewMessage(w.chain.Network, bob(), stream, mail.Position{}, payload)
+		w.do(func() { w.boxes[stream] = &box{messages: []mail.Message{rule}, positions: []mail.Position{head}, delivered: 1} })
+
+		devices, err := winner.Devices(w.within(time.Minute))
+		if w.must(err); len(devices) != 2 {
+			w.Fatalf("the list shows %v", devices)
+		}
+		w.post("2")
+		w.takes(winner, "2")
+		w.takes(refused, "2")
+	})
+}
+
 func divideGrants(w *world, count int) {
 	w.post("1")
 	w.do(func() { w.refusal = mail.ErrOverloaded })

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 func (w *world) replay() { w.do(func() { w.replayed = true }) }
@@ -37,20 +36,6 @@ func TestAReplayedCheckpointConvincesNoClientWhoseClockIsSetBack(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The client has been away for a month, and its clock is set back to the hour at which it left.
-func TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt(t *testing.T) {
-	inWorld(t, func(w *world) {
-		config := client.Config{Dir: w.TempDir()}
-		first := w.open(config)
-		if !w.deceived(first) || first.Close() != nil {
-			w.Fatal("a client whose clock is right gets no receipt, so the test would prove nothing")
-		}
-		w.replay()
-		failure := knownbug.If(w.deceived(w.open(config)), "a key that expired a month ago counts")
-		knownbug.Expect(w, "KN8", "expired a month ago counts", failure)
-	})
 }
 
 // The client has been away for a month, and its clock is set back to the hour at which it left. It cannot tell that

@@ -9,6 +9,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The main job, and its target](main-job.md)
 - [The baseline](baseline.md)
 - [Where the documents contradicted each other](contradictions.md)
+- [What cannot be fixed](impossible.md)
 - [What the fixes have cost a healthy network](cost-of-fixes.md), and [those since 626e01b6](cost-since-626e01b6.md)
 - [Performance up to 626e01b6](performance-at-626e01b6.md)
 

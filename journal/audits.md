@@ -305,7 +305,7 @@ Only one scenario had the release as a control, so the failures of time cannot b
 | e8106869 | `make audit`, on eight cores, of which the nodes got 2.3 | 5 to 50% | The lab said `NOT MADE`, and its record **fails 13**: all 5,354 had receipts, but 33 were late, with 46.0 s at most. The other 15 checks held. |
 
 In `Storms`, one restored sender of 76 was told that a message "may have arrived", where the test demands its receipt. The original had had that receipt, and two merges followed within 16 s.
-That fits [the limit on old copies](../docs/limits.md#old-copies-of-a-sender), but it was not traced, and ranks on later messages are new.
+That fits [the limit on old copies](../docs/limits.md#lost-mail-and-wrong-answers), but it was not traced, and ranks on later messages are new.
 
 Every scenario of `make outsider` and `make record` has passed at one of these commits, but neither passed whole at any one.
 

@@ -19,7 +19,7 @@ Each line has the promise, how to check it (**R** a record of real processes, **
 
 ### The brief, in its words
 
-1. "No message is accepted unless a valid chain connects one of the receiver's trusted keys to the signing key." R S U. **Held**, [if the clock is right](../docs/limits.md#a-client-whose-clock-is-controlled), in Outsider; Audit 1, 2, 3, 4 and 5.
+1. "No message is accepted unless a valid chain connects one of the receiver's trusted keys to the signing key." R S U. **Held**, [if the clock is right](../docs/limits.md#lost-mail-and-wrong-answers), in Outsider; Audit 1, 2, 3, 4 and 5.
 2. "Messages forged by up to a third of any section's members are always rejected." S R. **Held** in Audit 1, 2, 3 and 5. Suite: `TestNoFakeIsEverAccepted`. The audit has 6% forgers, and only the simulator has a full third.
 3. "No two honest nodes ever accept different successors of the same section key." S R. **Broken** by [DK1](bugs/DK1.md). Otherwise held in Outsider; Record; Audit 6.
 4. "Conflicting branches are refused and reported, never silently chosen." S U. **Held** in Audit 6 and 7.
@@ -33,7 +33,7 @@ Each line has the promise, how to check it (**R** a record of real processes, **
 12. "Neighbours pass along only the links a receiver is missing." S R. **Broken** by [K43](bugs/K43.md).
 13. A section can "trust a message signed by a distant section whose membership it last saw weeks and hundreds of changes ago". S R. **Broken** by [CO4](bugs/CO4.md). Suite: `TestAfterThreeWeeksASectionWalksAChainOnceWithNoAnchor` and `TestFourHundredLinksAndThirteenVouchesFitIn80KBApartFromTheirRoots`. The longest chain on real processes had some 50 links.
 14. Messages in transit survive a split or a merge. R S. **Held** in Outsider `sections`; Record `LeavesMergesAndSplits`.
-15. A fake branch from an old key's quorum is not accepted by stale verifiers. S U R. **Broken** by [PL2](bugs/PL2.md), and [by a clock that is controlled](../docs/limits.md#a-client-whose-clock-is-controlled). Otherwise held in Audit 1 and 6.
+15. A fake branch from an old key's quorum is not accepted by stale verifiers. S U R. **Broken** by [PL2](bugs/PL2.md), and [by a clock that is controlled](../docs/limits.md#lost-mail-and-wrong-answers). Otherwise held in Audit 1 and 6.
 16. "Sections of 20 to 30 nodes" "split when they grow and merge when they shrink". R S. **Held** in Outsider `sections`; Record `LeavesMergesAndSplits`; Audit 40.
 17. "About 200,000 volunteer nodes", "about 50,000 a second", 2% churn an hour; the stand-in is "up to 1,000 machines with 50 nodes each". R. **Broken** by [CO4](bugs/CO4.md) and [CR1](bugs/CR1.md). 50,000 real nodes have never passed, and 200,000 are only modelled: see [scale.md](scale-runs.md).
 18. Proofs do not swamp bandwidth, or cost twenty million checks a second. S. **Unchecked**. It is only modelled.
@@ -120,7 +120,7 @@ Each line has the promise, how to check it (**R** a record of real processes, **
 
 ### Package `client`, and clients/typescript/README.md
 
-81. Messages from one Client to one recipient arrive once each and in order; `Open` resumes those without a receipt. R. **Held**, but [an old copy may get no receipt](../docs/limits.md#old-copies-of-a-sender), in Record `Shipped` and `CopiedClients`.
+81. Messages from one Client to one recipient arrive once each and in order; `Open` resumes those without a receipt. R. **Held**, but [an old copy may get no receipt](../docs/limits.md#lost-mail-and-wrong-answers), in Record `Shipped` and `CopiedClients`.
 82. A message is saved before any node sees it, `Sent` and `Pending` say so after a crash, and after an error of `Send` nothing is sent. R. **Held** in Record `Shipped`.
 83. A letter proved `BySection` "comes once"; `Flush` waits until "the section has been told". R. **Held** in Record `AcknowledgedAndFlushed` and `OldFullOrNoDisks`.
 84. `Ended` hears of every outcome before the client forgets it. R. **Held** in Record `Shipped`. The gateway depends on it, and is killed every few seconds.

@@ -13,7 +13,7 @@ Assumptions have the numbers that they have there. [The older words](words.md) a
    A node's time never goes back past what it has seen elapse, or past its section key's birth less `skew`, though a crash may lose the last `skew` of that. It does go back
    over a jump or a downtime that neither confirms, if the machine's clock is put back by more than `skew`.
    A client's time goes back only when the anchors sign a challenge that it has just made, to say that the machine's clock is right, and never past an accepted key's birth less `skew`.
-   A client with no state takes no key until the anchors have signed such a challenge, so a clock that is set back only keeps it from starting. One that has state can be [set back to its last run](../docs/limits.md#a-client-whose-clock-is-controlled).
+   A client with no state takes no key until the anchors have signed such a challenge, so a clock that is set back only keeps it from starting. One that has state can be [set back to its last run](../docs/limits.md#lost-mail-and-wrong-answers).
    So nothing that was signed earlier revives a key that it has seen expire, whoever controls its clock. While the anchors are down, a client whose clock was ahead goes on refusing the keys that had expired by that time.
    The anchors are those of a revision that is in force by the machine's clock, so [retired ones](#the-offline-keys) can confirm a clock that has been set back into their time.
 - **Checkpoints by hand.** After an outage longer than `lifetime`, no signature can show that the renewal which a node reports is the real one. So an operator who signs with `lanternet checkpoint` answers for the nodes that they name.
@@ -387,7 +387,7 @@ A section that is short [closes](../docs/peer-protocol.md#closing-streams) its o
 - **A client opens new streams after a crash,** since its state may be an old copy. After a clean close it [resumes](../docs/api.md#resuming) them.
 - **Order rests on the two sections.** A quorum of the sender's tells a client that starts its identity's highest [rank](../docs/api.md#order), and says in each certificate whether there are other streams. If there are, a quorum of the recipient's says that nothing earlier is left. Between two clients that run at once, order also rests on their clocks.
 - **A message that was saved but not accepted** has no order with another directory's.
-- **An old copy of a sender**, from a backup or a snapshot of its memory, [learns what became of its messages](../docs/api.md#old-copies) only while some member has the hashes of all that followed them. Otherwise they end as "may have arrived" ([a limit](../docs/limits.md#old-copies-of-a-sender)).
+- **An old copy of a sender**, from a backup or a snapshot of its memory, [learns what became of its messages](../docs/api.md#old-copies) only while some member has the hashes of all that followed them. Otherwise they end as "may have arrived" ([a limit](../docs/limits.md#lost-mail-and-wrong-answers)).
 
 ## Mail without a quorum
 

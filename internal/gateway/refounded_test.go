@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // refoundedReader reads in a section that has been founded again, where drains are incomplete for some time.
@@ -115,15 +114,20 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 	}
 }
 
-// The gateway stops before it has written again, so no client of its has noticed.
-func TestALogIsWholeAfterARollbackThatNoWriterHasNoticed(t *testing.T) {
+// The gateway stops before it has written again, so no client of its has noticed. A key that only the lost
+// pages had then looks new, which is a limit: see docs/limits.md. All other keys must still be refused.
+func TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
 		u.use("early")
 		u.use("late")
 		u.losePages()
 		u.restart()
 		u.use("next")
-		_, stage := u.log.keys.get("late")
-		knownbug.Expect(t, "LO74", "is free", knownbug.If(stage == free, "a key that was used is free"))
+		u.restart()
+		for key, lost := range map[string]bool{"early": false, "late": true, "next": false} {
+			if _, stage := u.log.keys.get(key); (stage == free) != lost {
+				t.Errorf("the key %s has the stage %d", key, stage)
+			}
+		}
 	})
 }

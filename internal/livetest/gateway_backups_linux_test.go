@@ -112,26 +112,30 @@ func gatewayIsBackedUpWhileItRuns(l *live) {
 	}
 }
 
-// lateStamp stops a gateway just after a 200, and fails if the receipt is stamped only at the next start.
-func (g *gatewayProcess) lateStamp(key string, stop func()) error {
+// stampOf stops a gateway just after a 200, and returns when that was, and the date of the stamp at the next start.
+func (g *gatewayProcess) stampOf(key string, stop func()) (stopped, stamped time.Time) {
 	g.answers(http.StatusOK, http.MethodPost, key, client.IdentityOf(secretIn("11")))
 	stop()
-	stopped := time.Now()
+	stopped = time.Now()
 	g.start()
 	d, err := client.ParseDossier(g.fetch(http.StatusOK, "GET", "/v1/messages/"+key+"/receipt", "", nil))
-	g.check(err)
-	return knownbug.If(d.Stamp == nil || d.Stamp.Stamp.Time().After(stopped), "%s had no stamp when the gateway ended", key)
+	if g.check(err); d.Stamp == nil {
+		g.Fatalf("%s has no stamp", key)
+	}
+	return stopped, d.Stamp.Stamp.Time()
 }
 
+// A gateway that is killed stamps them at its next start.
 func gatewayStampsItsReceiptsAsItStops(l *live) {
 	l.name("me", "00")
 	g := l.gateway()
-	var killed error
+	terminate := func() { l.check(errors.Join(g.cmd.Process.Signal(syscall.SIGTERM), g.cmd.Wait())) }
 	for _, key := range numbers(5) {
-		l.check(g.lateStamp("stopped-"+key, func() { l.check(errors.Join(g.cmd.Process.Signal(syscall.SIGTERM), g.cmd.Wait())) }))
-		killed = errors.Join(killed, g.lateStamp("killed-"+key, g.kill))
+		if stopped, stamped := g.stampOf("stopped-"+key, terminate); stamped.After(stopped) {
+			l.Errorf("%s had no stamp when the gateway ended", key)
+		}
+		g.stampOf("killed-"+key, g.kill)
 	}
-	knownbug.Expect(l, "GS1", "had no stamp", killed)
 }
 
 // The last key of a backlog is in the log, and its message is only on the disk that is lost.

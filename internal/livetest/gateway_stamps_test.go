@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/slow"
 	"github.com/lanternet/lanternet/internal/localnet"
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -87,6 +86,9 @@ func TestAGatewayMendsReceiptsThatHaveNoGoodStamp(t *testing.T) {
 	busy.start()
 	_, err := busy.proves("last", bob)
 	l.check(err)
-	_, err = busy.proves(numbers(1)[0], bob)
-	knownbug.Expect(t, "GS1", "is no proof", err)
+	// No section can prove the first any more, which is a limit: see docs/limits.md. The key stays delivered.
+	if _, err = busy.proves(numbers(1)[0], bob); err == nil {
+		t.Error("a receipt that has expired without a good stamp passes for proof")
+	}
+	busy.fetch(http.StatusOK, "GET", "/v1/messages/"+numbers(1)[0], "", nil)
 }

@@ -1,6 +1,6 @@
 # GS2. A gateway's 202 can become 422 or 404
 
-State: open.
+State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must-answer) found no cure either.
 
 **Found by.** A reading of the manual, which admitted it.
 
@@ -10,6 +10,6 @@ State: open.
 
 **Fix.** None is possible while a gateway takes messages when it is cut off. It then sees the same whether or not another copy has used the key, so it must answer both cases alike. Answering only once the log has granted the key would cure it, and would end sending during outages.
 
-**Test.** `TestA202IsNeverTakenBack`, in `internal/gateway`.
+**Test.** `TestA202ForAUsedKeyBecomesARefusalAndSendsNothing`, in `internal/gateway`.
 
-**Known issue.** A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key.
+**Limit.** A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key.

@@ -16,4 +16,4 @@ Meanwhile the reader asks without claiming, and stops if a rival is listed or ha
 **Test.** `TestOneOfTheFirstReadersThatDivideTheGrantsReads`, `TestAFirstReaderOutlastsARivalThatHasStopped/DividedGrants` and `flush.test.ts`. The second was wrong as an expected failure: its simulated members shared one grant, so the rival had them all.
 
 **Cost.** Divided readers start up to 75 s later. One member's false grant puts a second reader's refusal off, for as long as the first has acknowledged nothing.
-A rule cannot be taken back. If a refused reader's is recorded later, that reader is listed too, and mail is kept for it until it is removed.
+A rule cannot be taken back. If a refused reader's is recorded later, that reader is listed too, and mail is kept for it until it is removed ([LM3](LM3.md)).

@@ -12,7 +12,7 @@ State: fixed. Also K8, of which [EX3](EX3.md) is the rest.
 
 **Test.** `TestAHandoverTakesNoMailUnderAnExpiredKey`, `TestMembersThatCopyARivalAreNoWitnessesToIt` and `TestAMemberSignsForNoHearsay`, in `internal/protocol/core`. `model/doubt_test.go` puts the rule to drawn reports.
 
-**Cost.** A byte in each record. If expired evidence would destroy mail, the leader copies the reports twice, and may need those of all the honest members. A captured section can make it need all the members' ([EX2](EX2.md)). A rival can still win if all who signed the receipt and are heard are hostile or came back with old disks, as in [DX1](DX1.md): nothing then tells the two apart.
+**Cost.** A byte in each record. If expired evidence would destroy mail, the leader copies the reports twice, and may need those of all the honest members. A captured section can make it need all the members' ([EX2](EX2.md)). A rival can still win if all who signed the receipt and are heard are hostile or came back with old disks, as in [DX1](DX1.md): nothing then tells the two apart ([LM8](LM8.md)).
 
 **Tries that failed.** TR2's rule was built for inboxes: a certificate in doubt could replace mail only if over a third reported it, the other reports of it were left out, and a member that was catching up kept its own branch. In a section of seven with two hostile members, that held while at most one honest member had missed the true message. If two had, they copied the rival as they caught up. They then counted as its witnesses, and it still won; or, if the hostile two fell silent, the section was never revived. It was not revived in this bug's own test either. Members cannot refuse such mail as they do receipts, since that [loses mail](BC1.md).
 

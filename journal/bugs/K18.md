@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** Used passes were kept only in memory.
 
-**Fix.** Each is stored until it expires, and the disk is synced at once. The answer does not wait for that sync, so a crash within it still forgets the pass. Proofs of work, which a restart also forgot, are no longer used.
+**Fix.** Each is stored until it expires, and the disk is synced at once. The answer does not wait for that sync, so a crash within it still forgets the pass ([LM2](LM2.md)). Proofs of work, which a restart also forgot, are no longer used.
 
 **Test.** `TestAPassCannotBeReplayedAfterARestart`.
 

@@ -1,6 +1,6 @@
 # KN10. A saved message can end as "may have arrived" if it first leaves days late, or its copy is far behind
 
-State: open. It is fixed for a stream that has had no receipt.
+State: limit. [A later attempt](../impossible.md#a-section-cannot-remember-everything) found no cure either. It is fixed for a stream that has had no receipt.
 
 **Found by.** A review of the costs that [ST1](ST1.md) and [SR1](SR1.md) admit.
 
@@ -19,12 +19,12 @@ The stream is kept for 48 epochs from that rank, which lies up to an hour before
 
 **What is left.** Nothing that was accepted is known to be lost or repeated in these cases, and the sender is told.
 
-| Case | Expected failure |
+| Case | Test of the refusal |
 |---|---|
 | An earlier message of the stream had its receipt, so the section has closed the stream, after 48 to 62 hours. A fingerprint holds no number. The horizon refused this message before the fix too. An independent test of the fix showed this on real processes, for 8 of 8 senders. | `TestTheRestOfAStreamIsTakenDaysLater/BegunInTime` |
 | The stream is over 62 days old, and the section has closed a younger one. | `TestTheListOfClosedStreams/Expired` |
 | The section has closed 1,024 streams of that day from the sender, or from those that share its page. In a full section of 8 GiB a page is for a thousandth of the addresses. | `TestTheListOfClosedStreams/FullPage` |
-| A restored copy's letter has been followed by over 256 messages in its stream ([SR1](SR1.md)). | `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone` |
+| A restored copy's letter has been followed by over 256 messages in its stream ([SR1](SR1.md)). | `TestACopyThatIsFarBehindIsToldThatNoMemberCanTell` |
 
 Some bound is forced. Let a sender save n messages in n streams, and send each or not by a coin. A backup that then offers all n reads the coins back, so the section must keep n bits for good.
 

@@ -1,6 +1,6 @@
 # KN7. A restore of most of a section that no neighbour can show loses mail that has receipts
 
-State: open. Most of it is fixed, and [DK1](DK1.md) shows that the rest cannot be.
+State: limit. Most of it is fixed. [DK1](DK1.md) and [a later attempt](../impossible.md#every-witness-has-forgotten) show that the rest cannot be.
 
 **Found by.** A review of the limits against the second and third promises. [DK1](DK1.md) had been closed as a limit, with a fix for only a part.
 
@@ -19,7 +19,7 @@ Drains wait for that fetching, and it goes on after a restart. On real processes
 - If every member is restored, drains can be complete before a keeper has shown that, which takes a round trip if one is up. They are also complete [once nothing has come back for 15 s](HG97.md), and after ten minutes, whatever is yet to come.
 - Mail that no source retains is lost. So is the rest of its stream up to the restore, since that cannot be joined to the inbox.
 
-**Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer` and `TestAFounderThatIsRestoredAndCutOffServesNobody` are expected to fail.
+**Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut` and `TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached` show the limit, and demand that it heals.
 
 **Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts, [it needs a rescue](HG74.md). A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
 After a restore, drains and the mail that readers hold for one wait until 15 s after the last mail has come back.

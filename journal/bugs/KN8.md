@@ -1,6 +1,6 @@
 # KN8. A client that starts again while an attacker holds its clock and connections takes forged receipts
 
-State: open.
+State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must-answer) found no cure either.
 
 **Found by.** A review of the limits against the first promise. [TU1](TU1.md) had been closed as a limit, with no fix.
 
@@ -10,9 +10,9 @@ State: open.
 
 **Fix.** For a running client, in Go and TypeScript: the time by which keys are judged advances by at least what the monotonic clock has counted. That time no longer stands still during a challenge, so `Rewind` adds what the answer took, and refuses one that took over a minute.
 
-What stays open is time that the monotonic clock does not count: a client that starts again, or whose machine was suspended. TU1 shows that no fix is possible there, while mail must flow without the anchors.
+What stays is time that the monotonic clock does not count: a client that starts again, or whose machine was suspended. TU1 shows that no fix is possible there, while mail must flow without the anchors.
 
 **Test.** `TestAClockThatIsHeldStillKeepsNoKeyAlive` and `TestARewindAddsTheTimeThatItsAnswerTook`, in `chain`, and "a clock that is held still under a running client keeps no key alive", in `trust.test.ts`.
-`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`, in `client`, is expected to fail.
+`TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight`, in `client`, shows the limit.
 
 **Cost.** A running client whose clock was ahead keeps that lead, where it used to wait for the clock to catch up. Its keys expire that much early. Once one that it needs has, the anchors' word ends the lead.

@@ -1,6 +1,6 @@
 # LO74. A rollback of its key log can make a gateway send a key twice
 
-State: open.
+State: limit. [A later attempt](../impossible.md#every-witness-has-forgotten) found no cure either.
 
 **Found by.** An independent test of the gateway, on real processes.
 
@@ -13,6 +13,6 @@ State: open.
 A writer notices at its next page, if its own stream has lost some. So keys stay out of the log if the gateway stops before it has noticed and written all, or if only an earlier run or another copy wrote the lost pages.
 The journal still knows them, and a call about a delivered key puts that one back. Writing back the whole journal at each start was not built: the journal does not say which log a key was in, so that would fill a new `--key-log` with the keys of the old.
 
-**Test.** `TestALogThatIsRolledBackIsWrittenAgain`. The case above was run again on real processes, but takes five minutes and is not in CI. `TestALogIsWholeAfterARollbackThatNoWriterHasNoticed` has an expected failure.
+**Test.** `TestALogThatIsRolledBackIsWrittenAgain`. The case above was run again on real processes, but takes five minutes and is not in CI. `TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages` shows the limit.
 
 **Cost.** One more copy of what the log says, until it is cleaned.

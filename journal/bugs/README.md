@@ -5,23 +5,30 @@ What the design cannot do is in [the limits](../../docs/limits.md).
 
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
 
-**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below.
+**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. A limit that can lose mail or answer wrongly moves to that group.
 To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`, which holds the three together, and writes the files' titles into [the known issues](../../README.md#known-issues).
 
 ## Lost mail and wrong answers
 
-- [KN7](KN7.md): If over half of a section is restored, a drain can end as complete without mail that has a receipt. That takes a network of one section, snapshots under 30 s old, or a restore of every holder, if the mail's source does not return it promptly. A network of one section can also fork its key. (`TestAMajorityOfFreshSnapshotsGivesNoWrongAnswer`)
-- [KN13](KN13.md): If the writer of a pipe dies within a line, `send --lines` delivers that part as a message. The file lists nine smaller holes that other fixes left. (`TestOpenBugs/KN13`)
-- [WA43](WA43.md): If a device was removed under 626e01b6, and another has not read since, mail that it had flushed can come again after the upgrade, to a backup of it. (`TestAPartUnderAnEarlierListGetsACursor`)
-- [WA16](WA16.md): The count of missed mail takes each part of a file for one message. Nothing is lost. (`TestAMissedFileCountsOnce`)
-- [LO74](LO74.md): If a rollback of its section loses part of a gateway's key log, and the gateway stops before it has written that again, or had not written that part in this run, a later loss of its state lets those keys be sent twice. (`TestALogIsWholeAfterARollbackThatNoWriterHasNoticed`)
 - [GS3](GS3.md): If a gateway's disk is lost with unsent messages that are claimed in its key log and in no backup, only plain messages that are posted again in order arrive. The keys of the others, and of those behind them, get 410. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
-- [GS1](GS1.md): If a gateway's receipt gets no good stamp for five hours, as after a kill, and over 256 messages have followed in its stream, it stops being proof. The key stays delivered. (`TestAGatewayMendsReceiptsThatHaveNoGoodStamp`)
 - [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
-- [GS2](GS2.md): A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key. (`TestA202IsNeverTakenBack`)
-- [WA56](WA56.md): A gateway that cannot read its key log within 5 s, as when it is cut off or two busy copies compete, still gives the receipt of a key that another copy has deleted. Nothing is sent twice. (`TestAGatewayThatIsCutOffKnowsOfDeletions`)
-- [KN10](KN10.md): In a section that is short of room, a saved message is never delivered if it first leaves over 60 days late, or over 48 hours late in a stream that has had a receipt, or from a sender that opened over a thousand streams that day. Its sender is told that it may have arrived, as is a restored copy that is over 256 messages behind. (`TestTheListOfClosedStreams`)
-- [KN8](KN8.md): An attacker who holds the clock and connections of a client that was stopped or suspended, and a quorum of an expired key, can forge receipts for that client. (`TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`)
+
+## Limits that can lose mail or answer wrongly
+
+These are not open, since [every attempt at a fix has failed](../impossible.md). Each has a test of the safest answer.
+
+- [KN7](KN7.md)
+- [LM8](LM8.md)
+- [LM6](LM6.md)
+- [KN10](KN10.md)
+- [KN8](KN8.md)
+- [KN13](KN13.md)
+- [LO74](LO74.md)
+- [GS1](GS1.md)
+- [GS2](GS2.md)
+- [WA56](WA56.md)
+- [LM5](LM5.md)
+- [WA43](WA43.md)
 
 ## A section stops, or refuses new mail
 

@@ -1,6 +1,6 @@
 # SR1. An old copy of a sender cannot learn the fate of a message that its stream has left far behind
 
-State: reopened as [KN10](KN10.md). It is in [the limits](../../docs/limits.md#old-copies-of-a-sender). It is what is left of ST3 and BE4.
+State: reopened as [KN10](KN10.md). It is in [the limits](../../docs/limits.md#lost-mail-and-wrong-answers). It is what is left of ST3 and BE4.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -28,4 +28,4 @@ These were tried on paper, and none was built.
 
 Only the existence of a bound is forced. That it is 256, and that new members get no hashes, are choices that save disk and copying.
 
-**Test.** `TestACopyThatIsFarBehindIsToldThatNoMemberCanTell` in `internal/protocol/core`, beside the expected failure `TestACopyGetsItsReceiptHoweverFarTheOriginalHasGone`, and `TestACopyThatNobodyCanTellSaysThatItsMessageMayHaveArrived` in `client`.
+**Test.** `TestACopyThatIsFarBehindIsToldThatNoMemberCanTell` in `internal/protocol/core`, and `TestACopyThatNobodyCanTellSaysThatItsMessageMayHaveArrived` in `client`.

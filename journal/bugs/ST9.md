@@ -15,4 +15,4 @@ Only a recipient that takes room for good already gets one, or one with 64 boxes
 
 **Test.** `TestMissedMailIsCountedInASectionThatForgets`, `TestOnlyARecipientThatLastsGetsATally` and `TestNoUpdateWritesATally`.
 
-**Cost.** 1 KiB for good, for each such recipient. The count for one sender, which was always "at least", still falls short: see [the limits](../../docs/limits.md#sending-and-reading).
+**Cost.** 1 KiB for good, for each such recipient. The count for one sender, which was always "at least", still falls short: see [LM5](LM5.md).

@@ -1,6 +1,6 @@
 # TU1. A client whose clock an attacker sets back to its last run believes the keys of that day
 
-State: reopened as [KN8](KN8.md). It is in [the limits](../../docs/limits.md#a-client-whose-clock-is-controlled). It is what is left of K9.
+State: reopened as [KN8](KN8.md). It is in [the limits](../../docs/limits.md#lost-mail-and-wrong-answers). It is what is left of K9.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -26,4 +26,4 @@ Only the anchors' fresh word differs, and to wait for that at every start, and e
 **One part can be beaten:** a clock that is held still under a *running* client. An attacker who sets the clock through the network does not hold the monotonic clock, so the two histories differ there.
 Both clients [now count by it](KN8.md). A reboot defeats that.
 
-**Test.** `TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight` in `client`, beside the expected failure `TestAClientWhoseClockIsSetBackToItsLastRunTakesNoReceipt`.
+**Test.** `TestAClockThatIsSetBackDeceivesAClientOnlyUntilItIsRight` in `client`.

@@ -1,6 +1,6 @@
 # WA43. After an upgrade from 626e01b6, flushed mail can return if a device had been removed
 
-State: open. It is what is left of [WA6](WA6.md).
+State: limit. [A later attempt](../impossible.md#every-witness-has-forgotten) found no cure either. It is what is left of [WA6](WA6.md).
 
 **Found by.** An independent test of the fixes of missed mail, on real processes.
 
@@ -13,6 +13,6 @@ That test also once saw the first drain after an upgrade fail for a discard that
 After a removal none is possible. The removed key has 64 random bits, and has left the store with its rule. Without it a number does not tell the devices apart, and a wrong guess would keep mail from a device that has not had it.
 So the upgrade steps ask for one drain on each device, which also settles the count of missed mail.
 
-**Test.** `TestAPartUnderAnEarlierListGetsACursor`, in `internal/protocol/space`, demands the cursor after additions, and is expected to fail after a removal.
+**Test.** `TestAPartUnderAnEarlierListGetsACursor`, in `internal/protocol/space`, demands the cursor after additions, and that none is guessed after a removal.
 
 **Cost.** As a node starts, up to 70 hashes for each acknowledgement in an inbox that lacks a cursor.

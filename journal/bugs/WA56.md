@@ -1,6 +1,6 @@
 # WA56. A gateway that is cut off or busy can give the receipt of a key that another copy has deleted
 
-State: open.
+State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must-answer) found no cure either.
 
 **Found by.** Restoring a test's former demand, for [KN15](KN15.md).
 
@@ -16,6 +16,6 @@ What is left is a gateway whose reading takes longer. That takes no fault: a cop
 A gateway that is cut off sees the same whether or not another copy has deleted the key, so it must answer both cases alike. Waiting without a bound cured that too, and 24 other tests of real gateways passed with it.
 But a gateway that is cut off would then give no receipt or receipt file at all, though it may hold the only copy. That is worse than the bug.
 
-**Test.** `TestApplications/either_gateway_answers_for_a_key` demands the 404 of real gateways, and `TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted` of each call. `TestAGatewayThatIsCutOffKnowsOfDeletions` has an expected failure.
+**Test.** `TestApplications/either_gateway_answers_for_a_key` demands the 404 of real gateways, and `TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted` of each call. `TestAGatewayThatIsCutOffGivesAReceiptUntilItHearsOfTheDeletion` shows the limit.
 
 **Cost.** Such a call takes a round trip to a quorum, and waits behind a write of the log. Calls at once, and a batch's keys, share a reading. The first calls of an outage take 5 s.

@@ -22,7 +22,7 @@ func read(t *testing.T, name string) string {
 	return string(text)
 }
 
-// knownIssues returns the open bugs' titles, in the groups and the order of the journal's list.
+// knownIssues returns the titles of the journal's list, in its groups and order.
 func knownIssues(t *testing.T) string {
 	var list strings.Builder
 	groupOrBug := regexp.MustCompile(`(?m)^(?:## (.*)|- \[(\w+)\])`)
@@ -36,7 +36,7 @@ func knownIssues(t *testing.T) string {
 		title, _, _ := strings.Cut(strings.TrimPrefix(read(t, file), "# "+id+". "), "\n")
 		fmt.Fprintf(&list, "- [%s](%s): %s.\n", id, file, title)
 	}
-	return list.String()
+	return strings.ReplaceAll(list.String(), "\n\n\n### ", "\n\nNone is open.\n\n### ")
 }
 
 func TestTheReadmeEndsWithEveryOpenBug(t *testing.T) {

@@ -92,7 +92,7 @@ var scripts = []script{
 	fixed("WA40"),
 	fixed("WA41"),
 	fixed("WA55"),
-	{bugID: "KN13", symptom: `half a line is delivered`},
+	fixed("KN13"), // a limit, whose script demands the safe answer
 	fixed("WA61"),
 	fixed("HG17"),
 	fixed("HG16"),

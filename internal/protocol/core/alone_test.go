@@ -104,6 +104,25 @@ func TestAFounderWithAWholeDirectoryFromWhenItWasAloneCatchesUp(t *testing.T) {
 	}
 }
 
+// It has the same disk as at its first start, and no call reaches it. So it sees what a network's only node sees
+// after a restart, and serves. That is a limit: see docs/limits.md.
+func TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	attained := l.attained
+	l.grow()
+	l.run(2 * time.Minute)
+	l.isolate([]*node{l.founder})
+	l.founder.store, l.attained = l.backup, attained
+	if l.restart(core.Config{}); l.servesAlone() == nil {
+		t.Error("it waits, so a network of one node would never start again")
+	}
+	l.pass = nil
+	l.run(3 * time.Minute)
+	l.mustBeMembers(l.nodes, address.Prefix{})
+	l.mustHaveKey(l.nodes, l.status(l.nodes[1]).Ref)
+}
+
 func TestALoneMemberGoesOnWithItsOwnStoreOrOnItsOperatorsWord(t *testing.T) {
 	t.Parallel()
 	l := newLone(t)

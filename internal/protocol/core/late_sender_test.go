@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/genesis"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
@@ -95,7 +94,16 @@ func TestTheRestOfAStreamIsTakenDaysLater(t *testing.T) {
 		t.Parallel()
 		w := newLateSection(t)
 		w.runShort(mail.Outbox, mail.Inbox)
-		knownbug.Expect(t, "KN10", "may have closed it", w.sendSaved(0, 1))
+		// That is a limit: the section cannot know whether a copy of the sender has sent it.
+		if err := w.sendSaved(0, 1); !errors.Is(err, mail.ErrClosed) {
+			t.Errorf("the rest of a forgotten stream gets: %v", err)
+		}
+		for _, n := range w.nodes {
+			if held := w.status(n).Held; held > 0 {
+				t.Errorf("%s holds %d messages, though it has refused them", n.Endpoint, held)
+			}
+		}
+		w.must("another stream", w.sendSaved(1, 0))
 	})
 	for name, short := range map[string]mail.Box{"BegunLate": mail.Outbox, "BegunLateForAFullRecipient": mail.Inbox} {
 		t.Run(name, func(t *testing.T) {

@@ -36,3 +36,32 @@ func TestAPassCannotBeReplayedAfterARestart(t *testing.T) {
 		t.Error("the sender cannot ask again")
 	}
 }
+
+// A disk from before a pass was shown looks like one to which it never was. That is a limit: see docs/limits.md.
+func TestAPassThatADiskHasForgottenWorksOnceMoreAndOnlyUntilItExpires(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0)
+	member, alice := w.nodes[0], secret("alice")
+	w.fill(alice, 1)
+	backup, reading := member.store.Clone(), call.Read{Pass: mail.NewPass(w.Network, alice, member.Key, w.now)}
+	served := func() bool {
+		id := w.call(member, reading)
+		w.run(time.Second)
+		return has[call.Mail](w, id)
+	}
+	restore := func() {
+		member.store = backup.Clone()
+		w.start(member)
+		w.run(15 * time.Second)
+	}
+	if !served() {
+		t.Fatal("a new pass is refused")
+	}
+	if restore(); !served() || served() {
+		t.Error("after a restore the pass does not work exactly once")
+	}
+	w.run(w.Params.Skew)
+	if restore(); served() {
+		t.Error("an expired pass works after a restore")
+	}
+}

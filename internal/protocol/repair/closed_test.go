@@ -10,7 +10,6 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -157,14 +156,18 @@ func TestTheListOfClosedStreams(t *testing.T) {
 	t.Run("ManySenders", func(t *testing.T) { flood(newRoots(t, 0), false) })
 	t.Run("FullPage", func(t *testing.T) {
 		r := newRoots(t, 0)
-		knownbug.Expect(t, "KN10", "refused", knownbug.If(r.refuses(flood(r, true)), "a new stream is refused"))
+		if r.takes(flood(r, true)) {
+			t.Error("a full page takes a stream that it cannot tell from a closed one")
+		}
 	})
 	t.Run("Expired", func(t *testing.T) {
 		r := newRoots(t, 0)
-		saved := r.oldStream()
+		closed, saved := r.oldStream(), r.oldStream()
+		r.handOver(closed)
 		r.epoch += stream.ListedDays * stream.EpochsADay
-		r.handOver(r.oldStream())
-		knownbug.Expect(t, "KN10", "refused", knownbug.If(r.refuses(saved), "a new stream is refused"))
+		if r.handOver(r.oldStream()); r.takes(closed) || r.takes(saved) {
+			t.Error("a stream is taken that is older than the list")
+		}
 	})
 	t.Run("HorizonWithoutAList", func(t *testing.T) {
 		for seed := range uint64(4) { // either half absorbs the other

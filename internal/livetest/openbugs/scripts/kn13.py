@@ -1,4 +1,7 @@
-"""The writer of a pipe into `send --lines` is killed within a line. In the control it has finished that line."""
+"""The writer of a pipe into `send --lines` is killed within a line. In the control it has finished that line.
+
+That looks like a file with no last newline, so all that was written must arrive, as it was written and in order.
+"""
 
 import subprocess
 from pathlib import Path
@@ -13,8 +16,7 @@ def show() -> str | None:
     writer = subprocess.Popen(["sh", "-c", 'printf %s "$0"; kill -KILL $$', text], stdout=subprocess.PIPE)
     local.spawn(Path("send.log"), PROGRAM, "send", "bob", "--lines", stdin=writer.stdout).wait()
     read = drain("bob")
-    assert read[0] == "pay 1000"
-    return "half a line is delivered as a message" if "pay 30" in read else None
+    return None if read == text.splitlines() else f"{text!r} arrives as {read}"
 
 
 run(show)

@@ -1,0 +1,130 @@
+# What cannot be fixed
+
+**Decision.** Fourteen faults are limits. Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
+
+## The problem
+
+Nine open bugs that lose mail or answer wrongly had arguments that no fix exists. Each argument gives two histories that look the same to the program, and need different answers.
+Such an argument is easy to get wrong: those of [PT2](bugs/PT2.md), [DK1](bugs/DK1.md) and [TU1](bugs/TU1.md) each overlooked a witness. So someone who had written none of them attacked each again, and eight faults that only a table or a list of leads had named.
+
+There are three ways to beat one: find a witness that differs, refuse in both histories, or keep one of them from arising. All attempts below were on paper, unless they name a test.
+An idea that only narrows a limit was not built, since it adds a mechanism and leaves the sentence in the manual.
+
+## What was beaten
+
+| Fault | The argument | What it overlooked |
+|---|---|---|
+| [LM1](bugs/LM1.md), a store that two machines share | Another machine's lock looks like a crash's. | The two need no different answer. The later client can always win, if the file system stops the earlier one's writes. |
+| [LM4](bugs/LM4.md), a stream that a forger stops | The missing messages do not fit a direct frame. | The relays take a whole window. |
+| [KN5](bugs/KN5.md), an expired key that chooses | A neighbour sees the same whichever rival was accepted. | It need not answer. The mail can wait for the rescue. |
+
+[LM7](bugs/LM7.md), a suspected loss, was made to happen in the simulator, and was a wait.
+
+## Every witness has forgotten
+
+**[KN7](bugs/KN7.md).** A section loses power. Or it signs a receipt, and its disks are put back to that moment.
+
+| Idea | Why it fails |
+|---|---|
+| Put the rollback counter in each receipt, so that clients are witnesses | It shows the restore when that sender next calls. A drain before that is still complete. |
+| A hardware counter, or the hypervisor's word of a restore | A snapshot of a virtual machine holds its virtual chip too, and a restored disk under a fresh boot gives no word. |
+| Note the store's inode or birth time | It shows copied files, and no snapshot. |
+| End every drain as incomplete until all members are back | With every member restored, all are back. And one dead member would fail all drains after each power cut. |
+| Have a lone founder wait to be called | A network of one node would never start again. Both cases are in `TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached`. |
+
+**[LO74](bugs/LO74.md).** A gateway's key was never used. Or the log has lost it in such a restore, and the gateway its state.
+
+| Idea | Why it fails |
+|---|---|
+| Write the journal back to the log at each start | It helps only if the gateway starts once between the two losses. |
+| Ask the recipient's section | Sections do not know keys, and drop mail that is read. |
+| Keep a second log in another section | Each POST waits for two sections, and one host's restore takes both. |
+| Refuse new keys once the log's section has been founded again | Nobody can list the lost keys, so that is every key for ever. |
+
+**[LM6](bugs/LM6.md).** A sender wrote nothing. Or it had receipts, and both sections have lost the stream.
+
+| Idea | Why it fails |
+|---|---|
+| Have the sender sign, in its next stream, what it had receipts for | It works if that sender has kept its state and writes again. It changes what every client signs, and the rest stays. |
+| Mark every stream as `lost` after a rescue | That is today's warning, with a number that is invented. |
+
+**[LM8](bugs/LM8.md).** A message had a receipt, and every signer that is heard is hostile or has an old disk. Or its rival had.
+
+| Idea | Why it fails |
+|---|---|
+| Wait for all members | One could then stop every revival. |
+| Drop all mail that rests on an expired key | That [loses mail with receipts](bugs/BC1.md), with no attacker. |
+
+**[LM2](bugs/LM2.md).** A pass is new. Or it was shown to a node whose disk has forgotten that.
+
+| Idea | Why it fails |
+|---|---|
+| Hold a reading's replies until the pass is synced | It cures a crash, and not a restore. Every reading would wait for the disk. |
+| Refuse passes that were made before the node started | Clocks may differ by five minutes, so the node would serve no reader for ten. |
+| Have the pass sign a challenge of the node's | That cures it, for a round trip in each reading and a change to every client. Whoever sees a pass on its way can still use it first, so nothing is gained against that watcher. |
+
+**[WA43](bugs/WA43.md).** An old acknowledgement is this device's, or a removed one's.
+
+| Idea | Why it fails |
+|---|---|
+| Use the order of the present keys to place the number | The removed key can sort anywhere. The test has both cases. |
+| Have the device show the list under which it signed | Its backup may be older than that list. |
+| Search for the removed key | It has 64 random bits. |
+
+## The program is cut off, and must answer
+
+**[GS2](bugs/GS2.md) and [WA56](bugs/WA56.md).** Another copy of a gateway has used or deleted a key, or has not.
+
+| Idea | Why it fails |
+|---|---|
+| Answer only after a reading of the log | A gateway would take no mail in an outage, and would withhold receipts of which it has the only copy. |
+| Do that only if the gateway knows of a copy | A restored backup, and the original of a new copy, know of none. |
+| Give each copy a lease, which a DELETE waits out | A copy whose lease has ended is in the first row. |
+| Send the message although its key was used | That breaks the promise for which keys exist. |
+| Read the log while a busy copy pauses | It would shorten one cause of WA56, and leave the outage. |
+
+**[KN8](bugs/KN8.md).** The anchors are down. Or an attacker replays last month, clock and all.
+
+| Idea | Why it fails |
+|---|---|
+| Count by the kernel's boot clock, and save it | It covers restarts and sleep on Linux, and no reboot or paused virtual machine. |
+| Call nothing delivered until it is stamped | Mail would stop without the anchors. A receipt file does wait for that, so the forgery convinces no third party. |
+
+**[LM3](bugs/LM3.md).** A first reader whose rule is on its way has stopped. Or it has been started again, has found itself listed, and reads.
+
+| Idea | Why it fails |
+|---|---|
+| Have the winner remove the other reader | In the second history that drops mail for a listed device. |
+| Write the rule only after a quorum's grant | It cures readers that start at once, but any such race then takes 75 s, also in a section with room. A grant must lapse, so a reader that is paused after writing still loses. |
+
+## A section cannot remember everything
+
+**[KN10](bugs/KN10.md), and [LM5](bugs/LM5.md).** Let n messages be sent, or discarded, each by a coin. Whoever asks later reads n bits back, so an exact answer takes room without bound.
+
+| Idea | Why it fails |
+|---|---|
+| Keep a fingerprint of each closed stream's head | It moves 48 hours to 60 days, and a closed stream would have to open again. |
+| Have readers drop repeats | A reader would have to remember every message, and one with no state cannot. |
+| For LM5, have the reader note by how much the members' count has fallen | A member that lags gives a low count too. The reader would later report mail as missed that it has had. |
+
+**[GS1](bugs/GS1.md).** A gateway returns after a receipt's key has expired. The receipt is true, or was forged with that key.
+
+| Idea | Why it fails |
+|---|---|
+| Bridge to the head with the gateway's own hashes | It moves 256 messages to 1,024, which is all that a receipt holds. |
+| Begin a new stream for each 256 messages without stamps | It holds until the section forgets those streams, and fills the section sooner. |
+| Give the 200 only with the stamp | Built and [measured](bugs/GS1.md): a POST took two seconds, and mail stops without the anchors. |
+
+## The fact never reaches the program
+
+**[KN13](bugs/KN13.md).** A writer means `pay 30`, or dies there.
+
+| Idea | Why it fails |
+|---|---|
+| Find the pipe's writer in `/proc`, and ask for its exit status | It may be gone before `send` starts, or be behind `ssh` or `cat`. |
+| Refuse a last line without a newline | Ordinary files lack one. A writer that dies between two lines, or within a whole message, still passes. |
+| Offer that as a flag | It was [built](impossible-whole-lines.patch), and left out: whoever knows of the danger can write to a file first, which covers all three cases. |
+
+## Not a fault
+
+[WA16](bugs/WA16.md) asked for missed files to count once. Nodes could count letters, since a file's parts share a salt in the clear. But the count is right in messages, which is its documented unit, and a second counter would enlarge every inbox.
