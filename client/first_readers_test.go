@@ -64,7 +64,8 @@ func TestARefusedFirstReaderThatIsListedLaterOnlyHasMailKeptForIt(t *testing.T) 
 		copy(stream.Nonce[:], mail.RuleNonce)
 		payload := mail.DeviceRule{Kind: mail.DeviceListed, Key: refused.DeviceKey()}.Payload()
 		rule, head := mail.NewMessage(w.chain.Network, bob(), stream, mail.Position{}, payload)
-		w.do(func() { w.boxes[stream] = &box{messages: []mail.Message{rule}, positions: []mail.Position{head}, delivered: 1} })
+		recorded := &box{messages: []mail.Message{rule}, positions: []mail.Position{head}, delivered: 1}
+		w.do(func() { w.boxes[stream] = recorded })
 
 		devices, err := winner.Devices(w.within(time.Minute))
 		if w.must(err); len(devices) != 2 {
