@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -115,4 +116,19 @@ func BenchmarkSave(b *testing.B) {
 	b.Run("Send", func(b *testing.B) { run(b, 1, send) })
 	b.Run("Send/64", func(b *testing.B) { run(b, 64, send) })
 	b.Run("Queue", func(b *testing.B) { run(b, 1, queue) })
+}
+
+func TestNothingIsSavedInADirectoryThatWasDeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		config := client.Config{Secret: alice(), Dir: w.TempDir()}
+		c := w.open(config)
+		w.send(c, "before")
+		if err := os.RemoveAll(config.Dir); err != nil {
+			w.Fatal(err)
+		}
+		_, err := c.Send(w.Context(), client.IdentityOf(bob()), []byte("after"))
+		if err == nil || !strings.Contains(err.Error(), "was deleted") {
+			w.Errorf("Send ends with %v", err)
+		}
+	})
 }

@@ -47,7 +47,7 @@ func Open(path string) (*DB, error) {
 	case err != nil:
 		return nil, err
 	}
-	return &DB{db: db}, nil
+	return &DB{db: db, location: locate(db)}, nil
 }
 
 // check reads a whole file. Opened for reading only, bbolt looks at no more than the two pages that have checksums of their own.

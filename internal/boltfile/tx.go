@@ -31,13 +31,14 @@ func sequenceTerm(bucket []byte, sequence uint64) uint64 {
 type DB struct {
 	db       *bolt.DB
 	borrowed bool
+	location
 }
 
 // Lend returns the file for Borrow, as a type that a public package can name.
 func (d *DB) Lend() *bolt.DB { return d.db }
 
 // Borrow returns a file that stays its owner's to close.
-func Borrow(db *bolt.DB) *DB { return &DB{db: db, borrowed: true} }
+func Borrow(db *bolt.DB) *DB { return &DB{db: db, borrowed: true, location: locate(db)} }
 
 // Close releases the file, unless it is borrowed.
 func (d *DB) Close() error {
@@ -52,9 +53,12 @@ func (d *DB) View(do func(*Tx) error) error {
 	return d.db.View(func(tx *bolt.Tx) error { return do(&Tx{tx: tx}) })
 }
 
-// Update runs a transaction, and commits it unless that fails.
+// Update runs a transaction, and commits it unless that fails. After ErrGone a file that was only moved may have it.
 func (d *DB) Update(do func(*Tx) error) error {
-	return d.db.Update(func(tx *bolt.Tx) error {
+	err := d.db.Update(func(tx *bolt.Tx) error {
+		if err := d.Check(); err != nil {
+			return err
+		}
 		sum, err := tx.CreateBucketIfNotExists(sumBucket) // a borrowed file may lack it
 		if err != nil {
 			return err
@@ -65,6 +69,10 @@ func (d *DB) Update(do func(*Tx) error) error {
 		}
 		return sum.SetSequence(t.sum)
 	})
+	if err != nil {
+		return err
+	}
+	return d.Check()
 }
 
 // Tx is a transaction.

@@ -79,6 +79,9 @@ func (g *Gateway) logged(r *record) bool {
 
 // awaitLogged waits until a record may be told.
 func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
+	if r.State == pending { // which says that the journal has it, though this call may have written nothing
+		return g.mustSave(g.journal.db.Check())
+	}
 	for noted := false; ; noted = true {
 		change := g.keyLog.keys.nextChange()
 		if g.logged(r) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -30,7 +31,7 @@ func serveLive(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) error {
-	if err := g.checkReady(); err != nil {
+	if err := cmp.Or(g.journal.db.Check(), g.checkReady()); err != nil {
 		return problem{err, http.StatusServiceUnavailable}
 	}
 	reply(w, http.StatusOK, map[string]bool{"ready": true})

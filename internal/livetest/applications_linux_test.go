@@ -40,6 +40,7 @@ func TestApplications(t *testing.T) {
 		{"a gateway that is restored late repeats nothing", gatewayRestoredLateRepeatsNothing},
 		{"a gateway is restored from a torn backup", gatewayIsRestoredFromATornBackup},
 		{"a gateway is backed up while it runs", gatewayIsBackedUpWhileItRuns},
+		{"a gateway whose state is deleted saves nothing", gatewayWhoseStateIsDeletedSavesNothing},
 		{"a gateway stamps its receipts as it stops", gatewayStampsItsReceiptsAsItStops},
 		{"gateways of two devices send a key once", gatewaysOfTwoDevicesSendAKeyOnce},
 		{"a gateway sends what a lost copy had claimed", gatewaySendsWhatALostCopyHadClaimed},

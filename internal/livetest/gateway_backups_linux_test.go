@@ -1,6 +1,7 @@
 package livetest
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -108,6 +109,27 @@ func gatewayIsBackedUpWhileItRuns(l *live) {
 			for _, key := range b.keys {
 				g.answers(http.StatusOK, http.MethodGet, key, b.reader.Identity())
 			}
+		}
+	}
+}
+
+// The backlog's last key stays pending, so a repeat of its post writes nothing.
+func gatewayWhoseStateIsDeletedSavesNothing(l *live) {
+	l.name("me", "00")
+	for _, name := range []string{"new", "repeated"} {
+		g := l.gateway()
+		b := g.postBacklog(name)
+		l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+		if name == "new" {
+			b.keys = []string{"after"}
+		}
+		url := fmt.Sprint(g.url.Load(), "/v1/batches?wait=0")
+		if answer, err := http.Post(url, "", bytes.NewReader(b.batch())); err == nil {
+			l.check(answer.Body.Close())
+			l.Fatalf("the %s post gets %s", name, answer.Status)
+		}
+		if _ = g.cmd.Wait(); g.cmd.ProcessState.ExitCode() != 1 {
+			l.Errorf("the gateway ends with %v", g.cmd.ProcessState)
 		}
 	}
 }
