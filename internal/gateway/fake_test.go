@@ -74,7 +74,8 @@ func (b *fakeMailbox) travel(ctx context.Context) error {
 // newLog returns the log of a gateway that has just started.
 func (b *fakeMailbox) newLog() *keyLog {
 	l := newKeyLog(slog.New(slog.DiscardHandler))
-	l.reader = &fakeReader{box: b, yielded: map[mail.Stream]uint64{}}
+	l.newReader = func() (pageReader, error) { return &fakeReader{box: b, yielded: map[mail.Stream]uint64{}}, nil }
+	l.reader, _ = l.newReader()
 	for i := range l.writers {
 		l.writers[i] = &fakeWriter{box: b, stream: mail.Stream{Sender: [32]byte{byte(i)}, Nonce: b.nonce()}}
 	}

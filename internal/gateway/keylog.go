@@ -58,13 +58,12 @@ type keyLog struct {
 	deletions map[string]bool
 
 	rolledBack atomic.Bool // a client has found letters lost since restore last looked; any goroutine may set this
-	lostUpTo   uint64      // the mailbox may lack pages up to this edition, unless it is zero
+	rollback   rollbackState
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
 	m := &logMailbox{keys: newKeySet(), room: make(chan struct{}, 1), log: log, heads: map[mail.Stream]uint64{}}
-	m.former = formerUses{}
-	m.letters.sizes, m.letters.streams = map[client.Identity]int{}, map[mail.Stream]bool{}
+	m.former, m.letters = formerUses{}, newLetterList()
 	return &keyLog{logMailbox: m, receipts: map[string]entry{}, deletions: map[string]bool{}}
 }
 
@@ -288,42 +287,11 @@ func (l *keyLog) tidy(ctx context.Context) (cleaned bool, err error) {
 			return false, err
 		}
 	}
-	if len(letters.streams) <= maxStreams && !l.keys.fitsIn((letters.size-leastCleaned)/slack) {
+	due := len(letters.streams) > maxStreams || l.keys.fitsIn((letters.size-leastCleaned)/slack)
+	if !due && !l.hasReturnedLetters() {
 		return false, nil
 	}
 	if err = l.clean(ctx, step); errors.Is(err, errLogFull) {
-		return false, nil
-	}
-	return true, err
-}
-
-// noteRollback has the log written again, since only the keySet may still have some of its pages.
-func (l *keyLog) noteRollback(client.Rollback) {
-	l.rolledBack.Store(true)
-	signal(l.room)
-}
-
-// restore writes again about so many bytes of what a rollback may have lost, and reports whether it has.
-// It waits while the log is full, so that the spare writers' room is left to deletions.
-func (l *keyLog) restore(ctx context.Context, size int) (wrote bool, err error) {
-	if l.rolledBack.Swap(false) {
-		_, _, l.lostUpTo = l.keys.head()
-	}
-	if l.lostUpTo == 0 || l.isFull() {
-		return false, nil
-	}
-	if l.keys.upTo(l.lostUpTo).isEmpty() {
-		l.lostUpTo = 0
-		return false, nil
-	}
-	err = l.commit(ctx, func() (step contents) {
-		pages := l.keys.upTo(l.lostUpTo).split()
-		for _, page := range pages[:min(len(pages), 1+size/pageRoom)] {
-			step = step.and(page)
-		}
-		return step
-	})
-	if errors.Is(err, errLogFull) {
 		return false, nil
 	}
 	return true, err

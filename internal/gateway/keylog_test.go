@@ -106,6 +106,11 @@ func (u *user) isWhole() {
 	time.Sleep(time.Minute)
 	u.settle(nil)
 	u.restart()
+	u.knowsAll()
+}
+
+func (u *user) knowsAll() {
+	u.t.Helper()
 	for want, keys := range map[stage][]string{arrived: u.live, spent: u.spent} {
 		for _, key := range keys {
 			if _, stage := u.log.keys.get(key); stage != want {

@@ -68,6 +68,8 @@ type logMailbox struct {
 	freed   atomic.Pointer[time.Time] // when a cleaning last made room
 	log     *slog.Logger
 	former  formerUses
+	// newReader returns a reader that has had no letter. The one before is not used again.
+	newReader func() (pageReader, error)
 	// unreadable is why the reading or writing that is under way has not ended, or nil. No reading begins meanwhile.
 	unreadable atomic.Pointer[error]
 
@@ -85,6 +87,10 @@ type letterList struct {
 	sizes   map[client.Identity]int // by sender
 	streams map[mail.Stream]bool
 	unread  int // the size of those that have been written here since
+}
+
+func newLetterList() letterList {
+	return letterList{sizes: map[client.Identity]int{}, streams: map[mail.Stream]bool{}}
 }
 
 type logLetter struct {
@@ -127,7 +133,7 @@ func (m *logMailbox) read(ctx context.Context) error {
 	defer m.unreadable.Store(nil)
 	m.late.Store(false)
 	for m.letters.unread = 0; ; {
-		gap, err := m.drain(ctx, &unmarked)
+		gap, err := m.drain(ctx, &unmarked, func(page, [8]byte) {})
 		// A refounding may have lost letters, but not from the keySet. Only what another copy wrote can be missing.
 		_, refounded := errors.AsType[*client.RefoundedError](err)
 		if refounded && m.wasRead && maps.Equal(known, m.heads) {
@@ -156,7 +162,10 @@ func (m *logMailbox) read(ctx context.Context) error {
 	}
 }
 
-func (m *logMailbox) drain(ctx context.Context, unmarked *[]formerPage) (gap bool, err error) {
+// drain merges the pages that the reader has not had, and shows each to visit, with the nonce of its stream.
+func (m *logMailbox) drain(
+	ctx context.Context, unmarked *[]formerPage, visit func(page, [8]byte),
+) (gap bool, err error) {
 	for letter, err := range m.reader.Drain(ctx) {
 		if err != nil {
 			return false, err
@@ -178,6 +187,7 @@ func (m *logMailbox) drain(ctx context.Context, unmarked *[]formerPage) (gap boo
 		}
 		m.merge(p, &letter.Message)
 		m.letters.add(letter, p.Edition)
+		visit(p, letter.Message.Stream.Nonce)
 		gap = gap || letter.Missed > 0
 	}
 	return gap, nil

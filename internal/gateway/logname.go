@@ -123,9 +123,14 @@ func (g *Gateway) keepOwnLog(name logName) error {
 	if err := writers[0].open(); err != nil {
 		return err
 	}
+	reader := &logWriter{config: &config, secret: writers[0].secret} // which only reads, and only after a rollback
 	g.keyLog.reader = writers[0].client
+	g.keyLog.newReader = func() (pageReader, error) {
+		err := cmp.Or(reader.close(), reader.open())
+		return reader.client, err
+	}
 	for i := range writers {
 		g.keyLog.writers[i] = &writers[i]
 	}
-	return errors.Join(g.keepKeys(), writers.close())
+	return errors.Join(g.keepKeys(), reader.close(), writers.close())
 }

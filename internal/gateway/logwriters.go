@@ -79,6 +79,13 @@ func (w *logWriter) open() (err error) {
 	return err
 }
 
+func (w *logWriter) close() (err error) {
+	if w.client != nil {
+		err, w.client = w.client.Close(), nil
+	}
+	return err
+}
+
 func (w *logWriter) post(ctx context.Context, payload []byte) (posting, error) {
 	if err := w.open(); err != nil {
 		return nil, err
@@ -115,9 +122,7 @@ const spareLabel = "lanternet/1/gateway-spare"
 
 func (w *logWriters) close() (err error) {
 	for i := range w {
-		if w[i].client != nil {
-			err = errors.Join(err, w[i].client.Close())
-		}
+		err = errors.Join(err, w[i].close())
 	}
 	return err
 }

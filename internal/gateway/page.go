@@ -139,6 +139,15 @@ func (c contents) split() (pages []contents) {
 	return pages
 }
 
+// first returns the contents of as many pages as take about some bytes.
+func (c contents) first(size int) (part contents) {
+	pages := c.split()
+	for _, page := range pages[:min(len(pages), 1+size/pageRoom)] {
+		part = part.and(page)
+	}
+	return part
+}
+
 // cut takes as many values as fit in some room.
 func cut[T any, P interface {
 	*T

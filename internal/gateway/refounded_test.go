@@ -93,12 +93,13 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 			claim := []offer{{entry{Key: "claimed", Salt: 1}}}
 			u.settle(claim)
 			u.losePages()
-			_, _, edition := u.log.keys.head()
 			u.log.noteRollback(client.Rollback{})
 			// A reading would wait for the lost letters, and the gateway could be stopped meanwhile.
-			reader, began := u.log.reader, time.Now()
-			u.log.reader, u.log.wasRead = refoundedReader{reader, began.Add(time.Hour)}, false
-			for again := true; again && !u.log.keys.upTo(edition).isEmpty(); {
+			fresh, _ := u.log.newReader()
+			began := time.Now()
+			u.log.reader, u.log.wasRead = refoundedReader{u.log.reader, began.Add(time.Hour)}, false
+			u.log.newReader = func() (pageReader, error) { return refoundedReader{fresh, began.Add(time.Hour)}, nil }
+			for again := true; again && (u.log.rolledBack.Load() || !u.log.keys.upTo(lostEdition).isEmpty()); {
 				var err error
 				again, err = u.log.tidy(u.ctx)
 				u.check(err)
