@@ -3,15 +3,16 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/dossier"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -19,10 +20,13 @@ import (
 // ErrUnprovenFounders is the verdict on a receipt that founders signed before wire format 3, and that has no stamp
 // from that time. One founder alone could have made it, unless they all prove possession of their keys.
 // Client.Stamp fetches those proofs.
-var ErrUnprovenFounders = errors.New("founders signed the receipt who have not proved that they hold their keys")
+var ErrUnprovenFounders = dossier.ErrUnprovenFounders
 
 // maxPlaces bounds the addresses at which a founder is sought at once.
 const maxPlaces = 8
+
+// possessionPause is how much longer the pause is after each member that has brought no proof.
+const possessionPause = 10 * time.Millisecond
 
 func (d *Dossier) codeFounders(c *wire.Coder) { wire.List(c, &d.Founders, quorum.MaxSeats) }
 
@@ -33,41 +37,14 @@ func (d *Dossier) encodedFounders() []byte {
 	return wire.Encode(wire.Func(d.codeFounders))
 }
 
-// checkSignature checks the receipt's certificate. For a founder's sum it returns the signers whose proofs d lacks.
-func (d *Dossier) checkSignature(n *chain.Network, key *chain.Key) (unproven quorum.Roster, err error) {
-	a, signer := &d.Receipt.Attestation, chain.Trusted{Key: key, Ref: key.Ref(n)}
-	err = a.Check(n, signer, key.Roster.Quorum())
-	former, possible := n.Former(key.Roster, &a.Certificate)
-	if err == nil || !possible {
-		return nil, err
-	}
-	if err := a.Check(former, signer, key.Roster.Quorum()); err != nil {
-		return nil, err
-	}
-	return n.UnprovenAmong(key.Roster.Members(a.Certificate.Signers), d.Founders), nil
-}
-
-// unprovenFounders returns the signers without whose proofs d does not verify.
-func (d *Dossier) unprovenFounders(n *chain.Network) quorum.Roster {
-	key := cmp.Or(d.Key, n.Genesis())
-	if _, possible := n.Former(key.Roster, &d.Receipt.Attestation.Certificate); !possible && d.Key != nil {
-		return nil
-	}
-	finding, err := d.Verify(n)
-	if !errors.Is(err, ErrUnprovenFounders) {
-		return nil
-	}
-	unproven, _ := d.checkSignature(n, finding.Key.Key)
-	return unproven
-}
-
 // proveFounders gives some dossiers the proofs that they lack, as far as the founders answer. No stamp covers those, so
 // they can be added at any time.
 func proveFounders(ctx context.Context, c *Client, dossiers ...*Dossier) error {
-	n := c.revised(nil)
+	var n *chain.Network
+	c.Verifier(func(v *chain.Verifier) { n = v.Network() })
 	lacking := make([][]*Dossier, len(n.Founders)) // by seat
 	for _, d := range dossiers {
-		for _, key := range d.unprovenFounders(n) {
+		for _, key := range d.proof().UnprovenFounders(n) {
 			seat := n.Genesis().Roster.Seat(key)
 			lacking[seat] = append(lacking[seat], d)
 		}
@@ -106,25 +83,34 @@ func findPossession(
 			places = append(places, to)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, stampTime)
+	ctx, cancel := context.WithTimeout(ctx, clientcore.StampTime)
 	defer cancel()
-	err = c.retryWith(ctx, func(member chain.Contact) (err error) {
+	if _, err := c.Section(ctx, c.Identity().Address()); err != nil {
+		return proof, err
+	}
+	c.driver.mu.Lock()
+	members := c.driver.machine.BestFirst()
+	c.driver.mu.Unlock()
+	for i := 0; ctx.Err() == nil && len(members) > 0; i++ {
+		member := members[i%len(members)]
 		routes := []remote.Node{c.driver.reach(founder.Address, founder.Contact)}
 		forwarder := c.driver.node(cmp.Or(c.driver.forwarder(member), member.API))
 		for _, place := range places {
 			routes = append(routes, forwarder.Via(c.config.Network, place, founder.Key))
 		}
-		proof, err = askPossession(ctx, c.config.Network, founder.Key, routes)
-		return err
-	})
-	return proof, err
+		if proof, found := askPossession(ctx, c.config.Network, founder.Key, routes); found {
+			return proof, nil
+		}
+		pause(ctx, time.Duration(i)*possessionPause)
+	}
+	return proof, ErrUnprovenFounders
 }
 
 // askPossession returns the first sound proof that comes by any route.
 func askPossession(
 	ctx context.Context, n *chain.Network, founder quorum.PublicKey, routes []remote.Node,
-) (chain.Endorsement, error) {
-	ctx, cancel := context.WithTimeout(ctx, stampTime/2)
+) (_ chain.Endorsement, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, clientcore.StampTime/2)
 	defer cancel()
 	proofs := make(chan quorum.Signature, len(routes))
 	var asking sync.WaitGroup
@@ -139,7 +125,7 @@ func askPossession(
 	}
 	asking.Wait()
 	if len(proofs) == 0 {
-		return chain.Endorsement{}, clientcore.ErrSilent
+		return chain.Endorsement{}, false
 	}
-	return chain.Endorsement{Key: founder, Signature: <-proofs}, nil
+	return chain.Endorsement{Key: founder, Signature: <-proofs}, true
 }

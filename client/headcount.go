@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 // countTime is how long a member has to answer before it counts as down.
@@ -94,39 +94,10 @@ func (c *Client) pingSection(ctx context.Context, a address.Address) (count Head
 }
 
 // census returns the key and the verified members of the section that holds an address, each where it has moved to.
-func (c *Client) census(ctx context.Context, a address.Address) (head chain.Trusted, census *chain.Census, err error) {
-	if head, err = c.Section(ctx, a); err != nil {
-		return head, nil, err
-	}
-	var moves chain.Moves
-	err = c.retry(ctx, func(member remote.Node) (err error) {
-		var proved call.Proved
-		head, proved, err = c.catchUp(ctx, member, a) // the key may have changed, or the member that was asked first may have kept that back
-		census, moves = proved.Census, proved.Moves
-		if err == nil && (census == nil || census.Hash(c.config.Network) != head.Census) {
-			return errors.New("it gave no list of the section's present members")
-		}
-		return err
-	})
-	if err != nil {
-		return head, nil, err
-	}
-	moves = chain.Moves{}.Merge(c.config.Network, census.Members, moves)
-	return head, &chain.Census{Members: moves.Apply(census.Members)}, nil
-}
-
-// catchUp takes a page of a member's proof for an address, and returns the newest key that is then known there.
-func (c *Client) catchUp(ctx context.Context, member remote.Node, a address.Address) (head chain.Trusted, proved call.Proved, err error) {
-	request := call.Prove{Address: a}
-	c.Verifier(func(v *chain.Verifier) { request.Known = v.Known(v.Head(a).Prefix) })
-	proved, err = askPage(ctx, member, request)
-	c.Verifier(func(v *chain.Verifier) {
-		if err == nil && len(proved.Proof.Bases) == 0 {
-			_ = v.Offer(time.Now(), &proved.Proof) // if it proves nothing, the key stays as it is
-		}
-		head = v.Head(a)
-	})
-	return head, proved, err
+func (c *Client) census(ctx context.Context, a address.Address) (chain.Trusted, *chain.Census, error) {
+	t, found := c.newTask(), new(clientcore.Members)
+	err := t.run(ctx, clientcore.FindMembers{Task: &t.Task, Address: a, Found: found})
+	return found.Key, found.Census, err
 }
 
 // Diagnose looks for the reason why a message to an address is late. It returns an error that says how many

@@ -21,12 +21,12 @@ func answerMutants() []mutant {
 		},
 		{
 			"answers: any checkpoint confirms the key at which a dossier starts",
-			"client/dossier.go", " && descends(v, end, ref)", " && (true || descends(v, end, ref))",
+			"internal/protocol/dossier/dossier.go", " && descends(v, end, ref)", " && (true || descends(v, end, ref))",
 			client("ADossierNeedsOnly"), "beside the whole real chain",
 		},
 		{
 			"answers: a receipt outlasts its anchors",
-			"client/dossier.go", "finding.Expiry = until", "_ = until",
+			"internal/protocol/dossier/dossier.go", "finding.Expiry = until", "_ = until",
 			suite{pkg: "./cmd/lanternet", tests: "RetiredAnchors"}, "a forged receipt passes",
 		},
 		{

@@ -4,7 +4,7 @@ package main
 func stampMutants() []mutant {
 	files := inPackage("vectors", "TestStampedReceiptFiles")
 	return []mutant{{
-		"stamps: one that came after the key's expiry counts", "client/stamp.go",
+		"stamps: one that came after the key's expiry counts", "internal/protocol/dossier/stamp.go",
 		"dating.By.Before(f.Expiry) && ", "",
 		files, "stamped by the present anchors: it is stamped",
 	}, {

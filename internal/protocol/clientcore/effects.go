@@ -110,12 +110,6 @@ type Arrived struct {
 	Skips []Skip
 }
 
-// Attempt names the member for a Try, and is answered with Tried.
-type Attempt struct {
-	Task *Task
-	Node chain.Contact
-}
-
 // Progressed says that a task begins a further step, for which the client's own line may need so long.
 type Progressed struct {
 	Task    *Task
@@ -142,7 +136,6 @@ func (Delivered) result()  {}
 func (Refused) result()    {}
 func (Abandoned) result()  {}
 func (Arrived) result()    {}
-func (Attempt) result()    {}
 func (Progressed) result() {}
 func (Finished) result()   {}
 func (Judged) result()     {}

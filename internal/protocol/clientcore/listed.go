@@ -19,3 +19,11 @@ func (m *Machine) Listed() *Listed {
 
 // Home returns the latest census and its key, or nil for both.
 func (m *Machine) Home() (*chain.Key, *chain.Census) { return m.section.key.Key, m.section.census }
+
+// BestFirst returns the members of the client's section, in the order in which the machine would call them.
+func (m *Machine) BestFirst() (contacts []chain.Contact) {
+	for _, member := range m.section.byRank(m.section.members) {
+		contacts = append(contacts, member.Contact)
+	}
+	return contacts
+}

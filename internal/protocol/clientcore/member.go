@@ -11,9 +11,6 @@ import (
 // errSilent is the fault of a node that does not do its part in time.
 var errSilent = errors.New("the node did not answer in time")
 
-// ErrSilent is for a driver to say so of an Attempt.
-var ErrSilent = errSilent
-
 // How long a member is passed over after a first fault, by what it costs to try it again.
 const (
 	demotionFailed = 5 * time.Second

@@ -23,6 +23,7 @@ var (
 type scope struct {
 	parent *scope
 	ended  bool
+	blames bool        // a member that leaves one of its calls unanswered is passed over
 	calls  []*exchange // its own, and those of the scopes under it
 }
 
@@ -172,6 +173,9 @@ func (m *Machine) hangUp(x *exchange) {
 	if m.calls[x.id] != nil {
 		if !x.to.silent(m.now) {
 			x.to.unanswered = time.Time{} // it has had no time to answer
+		}
+		if x.scope != nil && x.scope.blames {
+			x.to.fault(m.now, errSilent)
 		}
 		m.forget(x)
 		m.effects.Hangups = append(m.effects.Hangups, x.id)

@@ -1,0 +1,77 @@
+package clientcore
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+)
+
+// A task of several steps is a chain of functions, each of which is given the next. None goes on once the task has
+// ended.
+
+// subtask returns a part of a task that can be ended by itself.
+func (t *Task) subtask() *Task { return &Task{scope: scope{parent: &t.scope}, parent: t} }
+
+// note keeps the latest reason why a task is not done.
+func (t *Task) note(trouble error) {
+	for ; t != nil; t = t.parent {
+		t.trouble = trouble
+	}
+}
+
+// after goes on after a pause.
+func (m *Machine) after(t *Task, pause time.Duration, then func()) {
+	m.set(new(timer.Timer), &t.scope, max(pause, 0), then)
+}
+
+// within runs a subtask, and ends it with context.DeadlineExceeded unless it is done within a limit.
+func (m *Machine) within(t *Task, limit time.Duration, run func(*Task, func(error)), then func(error)) {
+	sub, alarm := t.subtask(), new(timer.Timer)
+	done := func(err error) {
+		m.timers.Stop(alarm)
+		m.end(&sub.scope)
+		then(err)
+	}
+	m.set(alarm, &sub.scope, limit, func() { done(Mention(context.DeadlineExceeded, sub.trouble)) })
+	run(sub, done)
+}
+
+// persist makes an attempt with one member after another, and goes on once one has succeeded.
+func (m *Machine) persist(t *Task, attempt func(*member, func(error)), then func()) {
+	m.section.retry(&t.scope, attempt, func(err error) {
+		if t.note(err); err == nil {
+			then()
+		}
+	})
+}
+
+// trial is what one member is asked to do for a task.
+type trial struct {
+	*Task
+	with *member
+	done func(error)
+}
+
+// try gives a member a limit for an attempt. The member is passed over even if the task ends first, so that a caller
+// with little patience does not meet the same silent member each time.
+func (m *Machine) try(t *Task, with *member, limit time.Duration, run func(trial), then func(error)) {
+	answered := false
+	m.within(t, limit, func(sub *Task, done func(error)) {
+		sub.scope.blames = true
+		run(trial{sub, with, func(err error) {
+			answered = true
+			done(err)
+		}})
+	}, func(err error) {
+		if !answered {
+			err = errSilent
+		}
+		then(err)
+	})
+}
+
+// tryEach is persist with a limit for each member.
+func (m *Machine) tryEach(t *Task, limit time.Duration, run func(trial), then func()) {
+	m.persist(t, func(with *member, done func(error)) { m.try(t, with, limit, run, done) }, then)
+}
