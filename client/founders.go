@@ -101,7 +101,10 @@ func findPossession(
 		if proof, found := askPossession(ctx, c.config.Network, founder.Key, routes); found {
 			return proof, nil
 		}
-		pause(ctx, time.Duration(i)*possessionPause)
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Duration(i) * possessionPause):
+		}
 	}
 	return proof, ErrUnprovenFounders
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/protocol/dossier"
 	"github.com/lanternet/lanternet/mail"
@@ -20,12 +19,4 @@ func (c *Client) ReceiptFrom(ctx context.Context, stream mail.Stream, number uin
 		return Delivery{}, err
 	}
 	return Delivery{Receipt: *found.Receipt, Key: found.Key, At: time.Now()}, nil
-}
-
-// pass signs one for a call to a member.
-func (c *Client) pass(member chain.Contact) mail.Pass {
-	c.driver.mu.Lock()
-	defer c.driver.mu.Unlock()
-	c.driver.turn() // so that the pass has the right time
-	return c.driver.machine.Pass(&c.identity, member.Key)
 }

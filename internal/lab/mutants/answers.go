@@ -41,17 +41,17 @@ func answerMutants() []mutant {
 		},
 		{
 			"answers: the first quorum settles a listing",
-			"client/mailbox.go", "if most[honest] < least[l.roster.Quorum()-1] {", "if false {",
+			"internal/protocol/clientcore/mailbox_listing.go", "if most[honest] < least[l.roster.Quorum()-1] {", "if false {",
 			client("SomeHonestMembersLack"), "is said to hold",
 		},
 		{
 			"answers: members agree on a sender's sum, and not on each stream",
-			"client/mailbox.go", "entry{stream: unread.Stream, sender:", "entry{sender:",
+			"internal/protocol/clientcore/mailbox_listing.go", "entry{stream: unread.Stream, sender:", "entry{sender:",
 			client("LackDifferentOnes"), "is said to hold",
 		},
 		{
 			"answers: a listing counts under any key",
-			"client/mailbox.go", "if page.Serving != key {", "if false {",
+			"internal/protocol/clientcore/mailbox_poll.go", "if page.Serving != key {", "if false {",
 			client("OnlyUnderTheNewestKey"), "is said to hold",
 		},
 		{

@@ -112,8 +112,8 @@ func floodMutants() []mutant {
 		"ack.Device) != nil: // it may be from", "ack.Device) != nil && false: // it may be from",
 		machines("RefuseAnOldList"), "is served",
 	}, {
-		"devices: both of two first readers stay", "client/place.go",
-		"rules); admits(&others, given.Number)", "rules); admits(&others, given.Number) || true",
+		"devices: both of two first readers stay", "internal/protocol/clientcore/devices_enrol.go",
+		"if admits(e.listOf(others...), e.own.Number)", "if true || admits(e.listOf(others...), e.own.Number)",
 		suite{pkg: "./client", tests: "Devices/FirstReadersRace"}, "FAIL",
 	}, {
 		"devices: a refused reader signs the same for another member", "internal/protocol/clientcore/read_device.go",

@@ -118,7 +118,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a discard ends before it is on disk",
-			"client/mailbox.go", "err != nil || len(dropped) == 0", "true",
+			"internal/protocol/clientcore/mailbox.go", "err != nil || len(dropped) == 0", "true",
 			client("ADiscardOutlastsACrash"), "the discarded mail is back",
 		},
 		{

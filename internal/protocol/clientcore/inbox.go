@@ -66,6 +66,7 @@ type inbox struct {
 	standing      standing
 	asked         time.Time // for the list, while it was unplaced
 	awaitingPlace []waiter
+	enroller      *enroller
 	list          listCheck
 	reader        *reader // the latest
 }

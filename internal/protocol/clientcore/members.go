@@ -30,16 +30,6 @@ func (in FindMembers) apply(m *Machine) {
 	})
 }
 
-// CatchUp takes a page of a member's proof of the client's section.
-type CatchUp struct {
-	Task *Task
-	With chain.Contact
-}
-
-func (in CatchUp) apply(m *Machine) {
-	m.catchUp(in.Task, newMember(in.With), m.trust.home, func(_ call.Proved, err error) { m.finish(in.Task, err) })
-}
-
 func (m *Machine) lookUp(t *Task, a address.Address, then func()) {
 	m.persist(t, func(from *member, done func(error)) { m.trust.fetch(&t.scope, from, a, new(Cost), done) }, then)
 }
@@ -48,7 +38,7 @@ func (m *Machine) findMembers(t *Task, a address.Address, then func(Members)) {
 	var found Members
 	// The key may have changed since the lookup, or the member that was asked first may have kept that back.
 	askCensus := func(from *member, done func(error)) {
-		m.catchUp(t, from, a, func(proved call.Proved, err error) {
+		m.catchUp(&t.scope, from, a, func(proved call.Proved, err error) {
 			key, census := m.trust.verifier.Head(a), proved.Census
 			if err == nil && (census == nil || census.Hash(m.network) != key.Census) {
 				err = errNoCensus
@@ -64,9 +54,9 @@ func (m *Machine) findMembers(t *Task, a address.Address, then func(Members)) {
 }
 
 // catchUp takes a page of a member's proof for an address.
-func (m *Machine) catchUp(t *Task, from *member, a address.Address, then func(call.Proved, error)) {
+func (m *Machine) catchUp(sc *scope, from *member, a address.Address, then func(call.Proved, error)) {
 	request := call.Prove{Address: a, Known: m.trust.knownOf(a)}
-	ask(m, &t.scope, from, request, PageTime, func(proved call.Proved, err error) {
+	ask(m, sc, from, request, PageTime, func(proved call.Proved, err error) {
 		if err == nil && len(proved.Proof.Bases) == 0 {
 			_ = m.trust.verifier.Offer(m.now, &proved.Proof) // if it proves nothing, the key stays as it is
 		}

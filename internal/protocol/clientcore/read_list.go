@@ -78,24 +78,12 @@ func (in *inbox) checkList() {
 	})
 }
 
-// ErrContested says that some members have granted a mailbox to a device, and too many have not. No rival need have a
+// errContested says that some members have granted a mailbox to a device, and too many have not. No rival need have a
 // quorum either. It matches mail.ErrDevices.
-var ErrContested = fmt.Errorf("%w: first readers have divided the members", mail.ErrDevices)
+var errContested = fmt.Errorf("%w: first readers have divided the members", mail.ErrDevices)
 
-// CheckDevice is finished once a quorum takes a device for one of an identity's, or with mail.ErrDevices if an honest
-// member does not. With Claims, a mailbox that has no list is granted to that device alone.
-type CheckDevice struct {
-	Task     *Task
-	Identity *Identity
-	Device   mail.Device
-	Claims   bool
-}
-
-func (c CheckDevice) apply(m *Machine) {
-	c.Task.trouble = errUnplaced
-	m.inboxOf(c.Identity).askAboutDevice(&c.Task.scope, c.Device, c.Claims, func(err error) { m.finish(c.Task, err) })
-}
-
+// askAboutDevice goes on once a quorum takes a device for one of the identity's, or with mail.ErrDevices if an honest
+// member does not. With claims, a mailbox that has no list is granted to that device alone.
 func (in *inbox) askAboutDevice(sc *scope, device mail.Device, claims bool, then func(error)) {
 	var c *quorumRead
 	c = in.askAsDevice(sc, call.Question{Box: mail.Inbox, Device: device, Claims: claims}, func(roster quorum.Roster) tally {
@@ -107,7 +95,7 @@ func (in *inbox) askAboutDevice(sc *scope, device mail.Device, claims bool, then
 	}, func(err error) {
 		for _, word := range c.heard.words {
 			if err != nil && claims && !word.Past.Own {
-				err = ErrContested
+				err = errContested
 			}
 		}
 		then(err)

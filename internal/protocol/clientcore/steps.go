@@ -13,6 +13,13 @@ import (
 // subtask returns a part of a task that can be ended by itself.
 func (t *Task) subtask() *Task { return &Task{scope: scope{parent: &t.scope}, parent: t} }
 
+func (t *Task) root() *Task {
+	for t.parent != nil {
+		t = t.parent
+	}
+	return t
+}
+
 // note keeps the latest reason why a task is not done.
 func (t *Task) note(trouble error) {
 	for ; t != nil; t = t.parent {

@@ -41,6 +41,9 @@ func (m *Machine) end(sc *scope) {
 	for len(sc.calls) > 0 {
 		m.hangUp(sc.calls[len(sc.calls)-1])
 	}
+	if len(m.ruleSendings) > 0 {
+		m.soon(waiter{then: m.stopEndedRules})
+	}
 }
 
 // waiter is how some work goes on, and with what outcome.
@@ -191,8 +194,14 @@ func (m *Machine) forget(x *exchange) {
 	}
 }
 
-// Mention adds the latest trouble to why a wait ended. That is one node's word, so it is not wrapped.
+// sectionsWord is trouble on which more than a third of the members agree.
+type sectionsWord struct{ error }
+
+// Mention adds the latest trouble to why a wait ended. If that is one node's word, it is not wrapped.
 func Mention(err, trouble error) error {
+	if word, ok := errors.AsType[sectionsWord](trouble); ok {
+		return fmt.Errorf("%w: %w", err, word.error)
+	}
 	if trouble == nil {
 		return err
 	}

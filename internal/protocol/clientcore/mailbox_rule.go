@@ -1,0 +1,93 @@
+package clientcore
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/mail"
+)
+
+// ruleResend is the Identity.Resend of a rule.
+const ruleResend = 5 * time.Second
+
+// ruleSending is a rule on its way, and the Owner of its stream. It has an Identity of its own, so that it is never
+// saved, held, or taken for one of the application's messages.
+type ruleSending struct {
+	identity Identity
+	task     *Task
+	stream   *Stream
+	then     func(error)
+}
+
+// sendRule goes on once a rule has its receipt.
+func (b mailbox) sendRule(payload []byte, then func()) {
+	m, secret := b.m, b.identity.Secret
+	r := &ruleSending{identity: Identity{Secret: secret, Resend: ruleResend, Owner: b.identity.Owner}}
+	r.task, r.then = b.task.subtask(), func(err error) {
+		if m.end(&r.task.scope); err != nil {
+			b.end(err)
+		} else {
+			then()
+		}
+	}
+	name, salt := mail.Stream{Sender: secret.Public(), Recipient: b.identity.address()}, m.fresh()
+	binary.BigEndian.PutUint64(name.Nonce[:], m.fresh())
+	copy(name.Nonce[:], mail.RuleNonce)
+	sign := func(name mail.Stream, after mail.Position) Signed {
+		message := mail.Message{Stream: name, After: after, Salt: salt, Payload: payload}
+		position := message.Sign(m.network, secret)
+		return Signed{message, position}
+	}
+	r.stream = m.NewStream(&r.identity, name)
+	r.stream.Owner, m.ruleSendings = r, append(m.ruleSendings, r)
+	r.stream.submit(sign(name, mail.Position{}), sign)
+}
+
+// fresh draws a number, and mixes in the time, since a machine that is put back to a snapshot draws the same again.
+func (m *Machine) fresh() uint64 { return m.rand.Uint64() ^ uint64(m.now.UnixNano()) }
+
+// ruleOf returns the rule that a result is about, or nil.
+func ruleOf(result Result) *ruleSending {
+	var s *Stream
+	switch r := result.(type) {
+	case Certified:
+		s = r.Stream
+	case Accepted:
+		s = r.Stream
+	case Delivered:
+		s = r.Stream
+	case Refused:
+		s = r.Stream
+	case Abandoned:
+		s = r.Stream
+	default:
+		return nil
+	}
+	rule, _ := s.Owner.(*ruleSending)
+	return rule
+}
+
+func (r *ruleSending) hear(m *Machine, result Result) {
+	if _, delivered := result.(Delivered); delivered {
+		m.soon(waiter{&r.task.scope, r.then, nil})
+	} else if abandoned, ok := result.(Abandoned); ok && abandoned.Moved == 0 {
+		m.soon(waiter{&r.task.scope, r.then, abandoned.Reason})
+	}
+}
+
+// stopEndedRules stops the rules whose tasks have ended, and tells those what has held them up.
+func (m *Machine) stopEndedRules(error) {
+	m.ruleSendings = slices.DeleteFunc(m.ruleSendings, func(r *ruleSending) bool {
+		if !r.task.scope.over() {
+			return false
+		}
+		if refusal := r.stream.Refusal(); refusal != nil {
+			r.task.note(sectionsWord{refusal})
+		} else if trouble := r.stream.Trouble(); trouble != nil {
+			r.task.note(trouble)
+		}
+		m.sender.stop(r.stream)
+		return true
+	})
+}
