@@ -79,7 +79,7 @@ type answerSource func(context.Context, question) (Letter, error)
 func (a *answers) takeAnswer(ctx context.Context, q question, get answerSource) (Letter, error) {
 	letter, err := get(ctx, q)
 	if err == nil {
-		err = a.c.load(&letter)
+		err = a.c.config.load(&letter)
 	}
 	if err == nil {
 		a.give(q, &letter)
@@ -266,7 +266,7 @@ func (a *answers) lookOn(ctx context.Context, drain bool) error {
 	}
 	// An answer outlasts the onlooker, and must not keep the room of the other files that the onlooker has read.
 	onlooker.spool = a.c.spool
-	defer func() { onlooker.assemblers = nil }()
+	defer func() { onlooker.incoming = nil }()
 	err = onlooker.eachLetter(ctx, drain, func(letter Letter) bool {
 		letter.Awaited = true
 		a.add(&letter)

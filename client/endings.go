@@ -8,28 +8,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A rollback can leave a gap in a file. The parts behind the gap leave the mailbox with the next acknowledgement in
-// their stream, and the lost parts may return after that. So the reader keeps the former itself.
-
-// endingsDir has those endings, each named by its sequel.
+// endingsDir has the endings of files that a gap has divided, each named by its sequel.
 const endingsDir = "divided"
-
-// ending is the parts of a file from the start of a sequel on.
-type ending struct {
-	last    mail.Message
-	content []byte
-}
-
-// Code implements the canonical encoding.
-func (e *ending) Code(c *wire.Coder) {
-	e.last.Code(c)
-	c.Bytes(&e.content, mail.MaxFile)
-}
 
 // endings keeps each encoded after its hash: in a directory, or else in memory.
 type endings struct {
@@ -39,17 +25,17 @@ type endings struct {
 }
 
 // openEndings is for a client that has yielded nothing yet. It deletes the endings whose gaps are acknowledged.
-func openEndings(c *Client) *endings {
+func openEndings(dir string, hasYielded func(mail.Stream, uint64) bool) *endings {
 	es := &endings{sequels: map[quorum.Hash]mail.Stream{}, memory: map[quorum.Hash][]byte{}}
-	if c.config.Dir == "" {
+	if dir == "" {
 		return es
 	}
-	es.dir = filepath.Join(c.config.Dir, endingsDir)
+	es.dir = filepath.Join(dir, endingsDir)
 	files, _ := os.ReadDir(es.dir) // with no directory there are none
 	for _, file := range files {
 		var sequel mail.Stream
 		name, err := hex.DecodeString(file.Name())
-		if err != nil || wire.Decode(name, &sequel) != nil || hasYielded(c, sequel.Original(), sequel.Base.Number) {
+		if err != nil || wire.Decode(name, &sequel) != nil || hasYielded(sequel.Original(), sequel.Base.Number) {
 			_ = os.Remove(filepath.Join(es.dir, file.Name())) // or the next client does
 			continue
 		}
@@ -58,18 +44,12 @@ func openEndings(c *Client) *endings {
 	return es
 }
 
-func hasYielded(c *Client, stream mail.Stream, number uint64) bool {
-	c.driver.mu.Lock()
-	defer c.driver.mu.Unlock()
-	return c.driver.machine.HasYielded(&c.identity, stream, number, nil)
-}
-
 func (es *endings) path(sequel mail.Stream) string {
 	return filepath.Join(es.dir, hex.EncodeToString(wire.Encode(&sequel)))
 }
 
-// keep returns once an ending is on disk.
-func (es *endings) keep(sequel mail.Stream, e *ending) error {
+// KeepEnding returns once an ending is on disk.
+func (es *endings) KeepEnding(sequel mail.Stream, e *clientcore.Ending) error {
 	encoded := wire.Encode(e)
 	sum := sha256.Sum256(encoded)
 	encoded = append(sum[:], encoded...)
@@ -89,8 +69,8 @@ func (es *endings) keep(sequel mail.Stream, e *ending) error {
 	return errors.Join(saved.publish(file), file.Close())
 }
 
-// after returns the ending that follows a message, or nil.
-func (es *endings) after(message quorum.Hash) (e *ending, err error) {
+// EndingAfter returns the ending that follows a message, or nil.
+func (es *endings) EndingAfter(message quorum.Hash) (e *clientcore.Ending, err error) {
 	sequel, kept := es.sequels[message]
 	if !kept {
 		return nil, nil
@@ -106,6 +86,6 @@ func (es *endings) after(message quorum.Hash) (e *ending, err error) {
 	if sum := sha256.Sum256(body); !bytes.HasPrefix(encoded, sum[:]) {
 		return nil, errors.New(es.path(sequel) + " is damaged: restore it, or delete it to do without that file")
 	}
-	e = new(ending)
+	e = new(clientcore.Ending)
 	return e, wire.Decode(body, e)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -73,16 +74,16 @@ func (s *spool) newContent() *spooled {
 	return f
 }
 
-// branch returns content that starts with f's present parts. The two grow apart.
-func (f *spooled) branch() *spooled {
+// Branch returns content that starts with f's present parts. The two grow apart.
+func (f *spooled) Branch() clientcore.Content {
 	branch := f.spool.newContent()
 	branch.blocks, branch.origin = slices.Clone(f.blocks), f
 	return branch
 }
 
-func (f *spooled) parts() int { return len(f.blocks) }
+func (f *spooled) Parts() int { return len(f.blocks) }
 
-func (f *spooled) add(part []byte) error {
+func (f *spooled) Add(part []byte) error {
 	defer runtime.KeepAlive(f)
 	block, err := f.spool.take()
 	if err != nil {
@@ -98,7 +99,7 @@ func (f *spooled) ReadAt(p []byte, offset int64) (read int, err error) {
 	defer runtime.KeepAlive(f)
 	for read < len(p) && err == nil {
 		index, within := offset/mail.PartSize, offset%mail.PartSize
-		if index >= int64(f.parts()) {
+		if index >= int64(f.Parts()) {
 			return read, io.EOF
 		}
 		var n int

@@ -9,25 +9,12 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// A file's parts are signed a few at a time, as earlier ones are delivered. They follow each other in one stream, so
-// the receipt of the last proves all. That stream may be a restored one, which takes nothing else: every copy of the
-// directory signs the same bytes for each part.
-
-// sharedParts is the number by which a file must end, if it follows other letters in a stream. Members can recount
-// only a stream's last 256 messages to an old copy of the sender, and parts must not use those up.
-const sharedParts = 32
-
 // fits reports whether a letter may begin in the stream.
-func (o *outgoing) fits(d draft) bool {
-	if d.post == nil || d.post.parts() == 1 {
-		return true
-	}
-	tail := o.stream.Tail().Number
-	return tail == 0 || tail+uint64(d.post.parts()) <= sharedParts
-}
+func (o *outgoing) fits(d draft) bool { return d.post == nil || o.stream.Fits(d.post.parts()) }
 
 // transfer is how far a file has come.
 type transfer struct {
+	bursts    *clientcore.Bursts
 	delivered int  // parts
 	released  bool // Config.Hold keeps the parts back no longer
 }
@@ -50,7 +37,7 @@ func (s *Sending) Progress() (delivered, size int64) {
 // startTransfer gives the file its stream until it ends. Its first part goes alone, so only that can move.
 func (p *post) startTransfer(o *outgoing) {
 	o.file, p.released = p, !p.c.config.Hold
-	o.stream.Reserve(p.first, p.last())
+	p.bursts = o.stream.Reserve(p.first, p.last())
 	p.c.transfers.Go(func() {
 		if p.feed(o) && p.c.sync() == nil {
 			p.copy.remove()
@@ -86,22 +73,19 @@ func (p *post) queued(o *outgoing) int { return int(o.stream.Count() + 1 - p.fir
 // feed queues the parts after the first. It reports whether the file has ended, and else the client has.
 func (p *post) feed(o *outgoing) (ended bool) {
 	c := p.c
-	pace := newPace()
-	var since time.Time // when the last burst set out
 	for {
 		c.driver.mu.Lock()
-		ended, next, change := o.file != p, p.queued(o), o.room.next()
-		due := p.released && next <= p.delivered && next < p.parts()
+		var from, to int
+		ended, change := o.file != p, o.room.next()
+		if !ended && p.released {
+			from, to = p.bursts.Next(time.Now())
+		}
 		c.driver.mu.Unlock()
 		switch {
 		case ended || c.ctx.Err() != nil:
 			return ended
-		case due:
-			if !since.IsZero() {
-				pace.burstTook(time.Since(since))
-			}
-			p.queueBurst(o, next, min(next+pace.window, p.parts()))
-			since = time.Now()
+		case from < to:
+			p.queueBurst(o, from, to)
 		default:
 			_ = c.await(c.ctx, change) // the next round sees that the client has ended
 		}
@@ -129,7 +113,7 @@ func (p *post) queueBurst(o *outgoing, from, to int) {
 	switch {
 	case o.file != p || c.ctx.Err() != nil:
 	case err == nil:
-		c.driver.turn(clientcore.Release{Stream: o.stream})
+		c.driver.turn(p.bursts)
 	default:
 		if errors.Is(err, errAbandoned) { // another copy of the directory has gone on in the stream
 			err = mail.ErrConflict

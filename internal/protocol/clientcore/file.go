@@ -17,7 +17,10 @@ type Passed struct {
 func (Passed) result() {}
 
 // Reserve says which messages are a file's parts, as Count counts. Those that are not submitted yet will be next.
-func (s *Stream) Reserve(first, last uint64) { s.file, s.givenUp = span{first, last}, false }
+func (s *Stream) Reserve(first, last uint64) *Bursts {
+	s.file, s.givenUp = span{first, last}, false
+	return &Bursts{stream: s, file: s.file, pace: newPace()}
+}
 
 // midFile reports whether some of a file's parts are yet to be submitted.
 func (s *Stream) midFile() bool { return s.Count() < s.file.last }

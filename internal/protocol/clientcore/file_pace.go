@@ -1,4 +1,4 @@
-package client
+package clientcore
 
 import "time"
 
@@ -12,6 +12,44 @@ const (
 	// After a slow burst, the next rest/w² have no more parts. The rest doubles each time, up to longestRest.
 	firstRest, longestRest = 8, 256
 )
+
+// sharedParts is the number by which a file must end, if it follows other letters in a stream. Members can recount
+// only a stream's last 256 messages to an old copy of the sender, and parts must not use those up.
+const sharedParts = 32
+
+// Fits reports whether a letter of so many parts may begin in the stream.
+func (s *Stream) Fits(parts int) bool {
+	tail := s.Tail().Number
+	return parts == 1 || tail == 0 || tail+uint64(parts) <= sharedParts
+}
+
+// Bursts says when to sign a file's parts after the first. The driver submits each burst with Hold, and then gives the
+// Bursts as an input, which lets those parts go together. The stream may be a restored one, which takes nothing
+// else: every copy of the sender signs the same bytes for each part.
+type Bursts struct {
+	stream *Stream
+	file   span
+	pace   pace
+	setOut time.Time // the last burst, until it has its receipts
+}
+
+// Next takes the next burst, as the indexes of its first part and of the one after its last. It is empty until due.
+func (b *Bursts) Next(now time.Time) (from, to int) {
+	if len(b.stream.queue) > 0 {
+		return 0, 0
+	}
+	if !b.setOut.IsZero() {
+		b.pace.burstTook(now.Sub(b.setOut))
+		b.setOut = time.Time{}
+	}
+	from = int(b.stream.Count() + 1 - b.file.first)
+	return from, min(from+b.pace.window, int(b.file.last+1-b.file.first))
+}
+
+func (b *Bursts) apply(m *Machine) {
+	b.setOut = m.now
+	Release{Stream: b.stream}.apply(m)
+}
 
 // pace says how many parts the next burst has.
 type pace struct {
