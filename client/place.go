@@ -71,7 +71,7 @@ const tableDeviceKey = 'd'
 
 // DeviceKey returns the key by which this client is listed. It is kept in the Dir, so a copy of that is the same
 // device, and a client without one is a new device each time.
-func (c *Client) DeviceKey() mail.DeviceKey { return c.identity.Listing.Key }
+func (c *Client) DeviceKey() mail.DeviceKey { return c.deviceKey }
 
 // Enrol does what a reading does first: it lists this client if it is the identity's first reader, and returns an
 // UnlistedError if it is not listed. A client that knows itself to be listed asks nobody.
@@ -81,8 +81,8 @@ func (c *Client) Enrol(ctx context.Context) error {
 }
 
 // ownListing returns the rule by which a client would list itself. It saves the key if that is new.
-func (c *Config) ownListing(s *store, saved []clientcore.Record) *mail.DeviceRule {
-	own := &mail.DeviceRule{Kind: mail.DeviceListed, Key: mail.NewDeviceKey(), Name: c.DeviceName}
+func (c *Config) ownListing(s *store, saved []clientcore.Record) mail.DeviceRule {
+	own := mail.DeviceRule{Kind: mail.DeviceListed, Key: mail.NewDeviceKey(), Name: c.DeviceName}
 	own.Number, own.Of = c.Device.Number, c.Device.Of
 	if i := slices.IndexFunc(saved, func(r clientcore.Record) bool { return r.Key[0] == tableDeviceKey }); i >= 0 {
 		copy(own.Key[:], saved[i].Value)

@@ -42,6 +42,10 @@ func (e *UnlistedError) Error() string { return fmt.Sprintf("%v: it is %v", ErrU
 
 func (e *UnlistedError) Unwrap() error { return ErrUnlisted }
 
+// ListAs gives the rule by which an identity would list itself. It is needed before one that acknowledges AsListed
+// reads. The driver keeps the rule's key among the identity's records.
+func (m *Machine) ListAs(id *Identity, own mail.DeviceRule) { m.listings[id] = own }
+
 // enroller finds a reader its place in the list of devices. It adds the reader if the list admits it.
 //
 // Two readers may do that at once. Each looks again after its rule has a receipt, so at least one sees the other, and
@@ -62,7 +66,7 @@ type enroller struct {
 // seekPlace starts a search for the identity's place, which ends with setPlace. Only one may be under way.
 func (in *inbox) seekPlace() {
 	if in.enroller == nil {
-		in.enroller = &enroller{inbox: in, own: *in.identity.Listing}
+		in.enroller = &enroller{inbox: in, own: in.m.listings[in.identity]}
 		in.enroller.mailbox = in.background(func(error) {})
 	}
 	e := in.enroller
