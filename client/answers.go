@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -31,15 +32,21 @@ func (c *Client) Reply(ctx context.Context, to Letter, envelope mail.Envelope, c
 
 // Confirm sends a letter's sender this identity's signed word that it has had the letter, which the sender can show
 // to anyone. Call it for a letter whose Confirm is set, once the letter is safe, and before you acknowledge it.
+// Any stranger can set that, so ask Allows, or the user.
 func (c *Client) Confirm(ctx context.Context, letter Letter) (*Sending, error) {
-	if !c.owns(&letter) {
+	if !letter.isFor(c) {
 		return nil, errForeignLetter
 	}
 	if letter.Incomplete {
 		return nil, errIncompleteLetter
 	}
-	confirmation := mail.NewConfirmation(c.config.Network, c.config.Secret, letter.ID(), time.Now())
-	return c.Reply(ctx, letter, mail.Envelope{Type: mail.ConfirmationType}, wire.Encode(confirmation))
+	return c.ConfirmID(ctx, letter.From, letter.ID())
+}
+
+// ConfirmID is Confirm for a letter that the application no longer has. It takes the sender and the ID on trust.
+func (c *Client) ConfirmID(ctx context.Context, from Identity, id quorum.Hash) (*Sending, error) {
+	confirmation := wire.Encode(mail.NewConfirmation(c.config.Network, c.config.Secret, id, time.Now()))
+	return c.Post(ctx, from, mail.Envelope{Type: mail.ConfirmationType, Answers: id}, bytes.NewReader(confirmation))
 }
 
 // checkedConfirmation returns a letter's content, if that is its sender's confirmation of the letter that it answers.
@@ -67,8 +74,12 @@ func (c *Client) AwaitReply(ctx context.Context, from Identity, id quorum.Hash) 
 }
 
 // AwaitConfirmation is AwaitReply for the confirmation that Envelope.Confirm has asked for. A Dossier can hold it.
+// The recipient need not confirm, so give ctx a deadline.
 func (c *Client) AwaitConfirmation(ctx context.Context, from Identity, id quorum.Hash) (*mail.Confirmation, error) {
 	letter, err := c.answers.takeAnswer(ctx, question{from, id, true}, c.answers.awaitAnswer)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("no confirmation has been seen, and its recipient need not give one: %w", err)
+	}
 	return letter.Confirmation, err
 }
 

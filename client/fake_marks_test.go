@@ -64,6 +64,9 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		answer.Acknowledged, answer.Dropped = make([]call.Number, len(r.Streams)), make([]call.Number, len(r.Streams))
 		for _, asked := range r.Streams {
 			answer.Others = append(answer.Others, n.others(asked))
+			if r.Rules {
+				answer.Standings = append(answer.Standings, n.standing(asked))
+			}
 		}
 		for s, b := range n.boxes {
 			if s.IsRule() || s.Recipient != mail.AddressOf(r.Asker) {

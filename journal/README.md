@@ -60,6 +60,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Flow control: one signal, one window, one retry](flow-control.md)
 - [Reading without a quorum](salvage.md)
 - [When a drain is complete](drain.md)
+- [Rules at the reader: blocks and confirmations](rules-at-the-reader.md)
 - [What reserves copy](reserves.md)
 - [Relaying, and what to do when it fails](relaying.md)
 - [A silent third](silence.md)

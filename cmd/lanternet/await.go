@@ -103,6 +103,9 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 	switch {
 	case err != nil:
 		err = w.unanswered(confirmation, err)
+		if confirmation {
+			err = fmt.Errorf("%w; the recipient need not confirm, and by default does so only to senders that it has allowed", err)
+		}
 		return fail(exitPending, err, "do not send it again; `%s` goes on waiting", w.command(confirmation))
 	case confirmation:
 		err = w.confirmed(letter.Confirmation)

@@ -40,6 +40,7 @@ type gatewayRun struct {
 	secretFile, othersFile     string
 	workers                    int
 	salvage, leases            bool
+	confirmAll                 bool
 	keyLog                     uint8
 	device                     mail.Device
 }
@@ -72,6 +73,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	// signature, may never have been accepted, and comes again. Turn it on when a section is gone for good. See journal/salvage.md.
 	f.BoolVar(&g.salvage, "salvage", false, "if the section has no quorum, pass on mail that only its sender's signature proves")
 	f.Uint8Var(&g.keyLog, "key-log", 0, "`number` of the log in the network that has the gateway's keys (default 1)")
+	confirmAllFlag(cmd, &g.confirmAll)
 	deviceFlag(cmd, &g.device)
 	cmd.ValidArgsFunction = g.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return g.run(cmd, append(args, ownName)[0]) }
@@ -82,7 +84,7 @@ func (g *gatewayRun) config(name string) (config gateway.Config, err error) {
 	if err := g.configureMail(&config); err != nil {
 		return config, err
 	}
-	config.KeyLog = g.keyLog
+	config.KeyLog, config.ConfirmAll = g.keyLog, g.confirmAll
 	if g.tokenFile != "" {
 		if config.Token, err = readToken(g.tokenFile); err != nil {
 			return config, fail(exitUsage, err, "make one with `openssl rand -hex 32 > %s`", g.tokenFile)

@@ -18,9 +18,13 @@ import (
 const mailboxHelp = `Show whose mail is waiting for an identity, and deal with it without downloading
 it. The identity is "me" by default. All of this holds for all its devices.
 
-A blocked sender is told that the mailbox is full, though its next few messages may
-still arrive. An allowed sender has room even when a flood has filled the section,
-which then refuses unknown senders. Either rule holds until --reset.`
+A blocked sender is told that the mailbox is full. What it sends before its section
+has heard is shown by no reader, and waits here until it is discarded.
+
+An allowed sender gets the confirmations that it asks for. It has room even when a
+flood has filled the section, which then refuses unknown senders.
+
+Either rule holds until --reset.`
 
 type mailboxRun struct {
 	*home
@@ -37,7 +41,7 @@ func (a *app) mailboxCommand() *cobra.Command {
 	m.nodeFlags(cmd)
 	f := cmd.Flags()
 	f.StringSliceVar(&m.block, "block", nil, "discard the mail of these `senders`, and refuse more")
-	f.StringSliceVar(&m.allow, "allow", nil, "keep room for these `senders`, even in a flood")
+	f.StringSliceVar(&m.allow, "allow", nil, "confirm to these `senders`, and keep room for them in a flood")
 	f.StringSliceVar(&m.reset, "reset", nil, "undo --block or --allow for these `senders`")
 	f.StringSliceVar(&m.discard, "discard", nil, "drop the waiting mail of these `senders`")
 	f.StringSliceVar(&m.discardExcept, "discard-except", nil, "drop the waiting mail of all but these `senders`")

@@ -29,8 +29,8 @@ func (a *app) addCommands(root *cobra.Command) {
 		}
 	}
 	group("Trying it:", a.upCommand())
-	group("Mail:", a.keygenCommand(), a.sendCommand(), a.awaitCommand(), a.recvCommand(), a.mailboxCommand(),
-		a.devicesCommand(), a.gatewayCommand())
+	group("Mail:", a.keygenCommand(), a.sendCommand(), a.awaitCommand(), a.recvCommand(), a.confirmCommand(),
+		a.mailboxCommand(), a.devicesCommand(), a.gatewayCommand())
 	group("Looking closer:", a.traceCommand(), a.chainCommand(), a.verifyCommand(), a.stampCommand())
 	group("Running nodes:", a.nodeCommand(), a.statusCommand(), a.leaveCommand(), a.doctorCommand(),
 		a.networkCommand(), a.rescueCommand(), a.checkpointCommand())

@@ -1,7 +1,8 @@
 // Command invoices delivers a folder of invoices, and keeps beside each a receipt that an auditor can check offline.
 // Either side may be killed, and run again.
 //
-//	go run ./examples/invoices receive inbox     # prints the customer's identity, and goes on
+//	go run ./examples/invoices identity outbox       # prints the supplier's identity
+//	go run ./examples/invoices receive inbox lnt1…   # takes that, prints the customer's identity, and goes on
 //	go run ./examples/invoices send outbox lnt1…
 //	lanternet verify outbox/17.pdf.receipt --payload outbox/17.pdf --to lnt1…
 //
@@ -32,10 +33,15 @@ func main() {
 	switch {
 	case flag.Arg(0) == "send" && flag.NArg() == 3:
 		send(context.Background(), config, folder, must(client.ParseIdentity(flag.Arg(2))))
-	case flag.Arg(0) == "receive" && flag.NArg() == 2:
-		receive(context.Background(), config, folder)
+	case flag.Arg(0) == "receive" && flag.NArg() == 3:
+		receive(context.Background(), config, folder, must(client.ParseIdentity(flag.Arg(2))))
+	case flag.Arg(0) == "identity" && flag.NArg() == 2:
+		config.Hold = true // so that nothing saved is sent now
+		c := must(client.Open(config))
+		fmt.Println(c.Identity())
+		check(c.Close())
 	default:
-		log.Fatal("usage: invoices send FOLDER IDENTITY, or invoices receive FOLDER")
+		log.Fatal("usage: invoices send FOLDER CUSTOMER, invoices receive FOLDER SUPPLIER, or invoices identity FOLDER")
 	}
 }
 
@@ -82,12 +88,13 @@ func send(ctx context.Context, config client.Config, folder string, customer cli
 	check(c.Close())
 }
 
-func receive(ctx context.Context, config client.Config, folder string) {
+func receive(ctx context.Context, config client.Config, folder string, supplier client.Identity) {
 	c := must(client.Open(config))
 	fmt.Println(c.Identity())
 	for letter, err := range c.Receive(ctx) {
 		check(err)
-		if letter.Type == pdf && letter.Confirm && !letter.Incomplete {
+		// A stranger gets no signature, and does not learn when the customer reads.
+		if letter.From == supplier && letter.Type == pdf && letter.Confirm && !letter.Incomplete {
 			save(filepath.Join(folder, letter.ID().String()+".pdf"), letter.Payload) // its Name is not safe as a path
 			if _, err := c.Confirm(ctx, letter); err != nil {
 				log.Printf("%v gets no confirmation: %v", letter.From, err)

@@ -90,6 +90,9 @@ func (g *Gateway) serveConfirmation(ctx, patience context.Context, w http.Respon
 	if errors.Is(err, errNoReceiptYet) {
 		f, err = g.client.FindConfirmation(ctx, r.To, r.Receipt.ID)
 	}
+	if errors.Is(err, client.ErrNoAnswer) {
+		w.Header().Set("Lanternet-Reason", "the recipient need not confirm, and by default does so only to allowed senders")
+	}
 	if err = errors.Join(err, g.mustSave(g.journal.keepConfirmation(f))); err == nil {
 		reply(w, http.StatusOK, map[string]any{"id": f.Letter, "confirmed": f.Time})
 	}

@@ -53,12 +53,12 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 	group.Go(func() error { return g.eachLetter(ctx, b.add) })
 	group.Go(func() error { return b.keepSifting(ctx) })
 	group.Go(func() error {
-		return b.offer(ctx, func(ctx context.Context, letter *client.Letter) (taken bool, err error) {
-			err = hand(ctx, letter, func() error {
+		return b.offer(ctx, func(offered context.Context, letter *client.Letter) (taken bool, err error) {
+			err = hand(offered, letter, func() error {
 				taken = true
 				b.room.Release(heldSize(letter))
 				g.metrics.countTaken(1)
-				if err := g.confirmer.confirm(letter); err != nil {
+				if err := g.confirmer.confirmTaken(ctx, letter); err != nil {
 					return err
 				}
 				return g.client.Ack(*letter)
@@ -66,7 +66,7 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 			if taken {
 				return true, err
 			}
-			if ctx.Err() != nil {
+			if offered.Err() != nil {
 				return false, nil
 			}
 			g.metrics.failed.Inc()

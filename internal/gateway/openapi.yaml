@@ -197,7 +197,10 @@ paths:
                 properties:
                   id: {$ref: "#/components/schemas/Hash"}
                   confirmed: {type: string, format: date-time}
-        "204": {description: It has not come yet. Ask again.}
+        "204":
+          description: It has not come yet. The recipient need not confirm, and by default does so only to senders that it has allowed.
+          headers:
+            Lanternet-Reason: {description: Says the same., schema: {type: string}}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or did not ask for one."}
         "503": {$ref: "#/components/responses/Error", description: "The key log cannot be read, or the mailbox not to its end, which can take 30 s to find."}
@@ -224,6 +227,7 @@ paths:
         "400": {$ref: "#/components/responses/Error", description: The ID or the wait is malformed.}
         "404": {$ref: "#/components/responses/Error", description: "It was acknowledged before, or else it will come again."}
         "409": {$ref: "#/components/responses/Error", description: "The gateway has been removed from the identity's devices."}
+        "503": {$ref: "#/components/responses/Error", description: "A message asks for a confirmation, and no quorum has said in 30 s whether its sender is allowed. Call again."}
   /v1/leases:
     post:
       operationId: lease
@@ -281,7 +285,7 @@ paths:
   /v1/senders/{sender}/block:
     put:
       operationId: block
-      summary: Discard a sender's mail, and have more refused.
+      summary: Discard a sender's mail, and have more refused. Any that still arrives waits unread.
       parameters:
         - $ref: "#/components/parameters/sender"
       responses:
@@ -291,13 +295,24 @@ paths:
   /v1/senders/{sender}/allow:
     put:
       operationId: allow
-      summary: Keep room for a sender, even in a flood.
+      summary: Confirm a sender's messages if they ask for it, and keep room for that sender in a flood.
       parameters:
         - $ref: "#/components/parameters/sender"
       responses:
         "204": {description: It is done.}
         "400": {$ref: "#/components/responses/Error", description: The sender is malformed.}
         "503": {$ref: "#/components/responses/Error", description: It was not done within 30 s. Call again.}
+  /v1/senders/{sender}/confirm/{id}:
+    put:
+      operationId: confirm
+      summary: Sign that one message has been read, whether or not its sender is allowed. A repeat does no harm.
+      parameters:
+        - $ref: "#/components/parameters/sender"
+        - {name: id, in: path, required: true, description: The message's ID., schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "204": {description: "The confirmation is saved, and on its way."}
+        "400": {$ref: "#/components/responses/Error", description: The sender or the ID is malformed.}
+        "503": {$ref: "#/components/responses/Error", description: It could not be saved. Call again.}
   /v1/senders/{sender}:
     delete:
       operationId: reset

@@ -77,7 +77,7 @@ func (s *others) open(o *other) (http.Handler, error) {
 	if o.gateway != nil || s.running.Err() != nil {
 		return o.handler, context.Cause(s.running)
 	}
-	config := Config{Client: o.Client, Token: o.Token, KeyLog: o.KeyLog, host: s.main}
+	config := Config{Client: o.Client, Token: o.Token, KeyLog: o.KeyLog, ConfirmAll: s.main.config.ConfirmAll, host: s.main}
 	config.Client.Transport = s.main.config.Client.Transport
 	config.Client.Log = s.main.log.With("identity", client.IdentityOf(o.Client.Secret))
 	g, err := Open(config)

@@ -146,7 +146,7 @@ func printedCommandsWork(l *live) {
 	for said = ""; !strings.Contains(said, "lanternet await"); l.check(l.ctx.Err()) {
 		_, said = l.attempt("", nil, "send", "bob", "sign", "--confirm", "--receipt", "my r.json", "--timeout", "3s", keys)
 	}
-	l.lanternet(0, "", "recv", "bob", "--drain", keys)
+	l.lanternet(0, "", "recv", "bob", "--drain", "--confirm-all", keys)
 	l.lanternet(0, "", "recv", "--count", "1", keys)
 	for range 2 { // a wait consumes nothing
 		_, out := runPrinted(said)

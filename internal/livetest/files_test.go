@@ -103,6 +103,7 @@ func answeredCommands(l *live) {
 	var sent struct{ Hash string }
 	l.check(json.Unmarshal([]byte(out), &sent))
 	l.contains(hint, "lanternet await", sent.Hash)
+	l.lanternet(0, "", "mailbox", "bob", "--allow", "me")
 	out, notice := l.lanternet(0, "", "recv", "bob", "--drain", "--bare")
 	if l.contains(notice, "(lapsed at ", "reboot"); out != "" {
 		l.Fatalf("a lapsed command is passed on as %q", out)
@@ -163,6 +164,7 @@ func filesBetweenGateways(l *live) {
 	if !bytes.Equal(e.Payload, content) || e.Name != "scan.tiff" {
 		l.Fatalf("%d bytes have come, as %+v", len(e.Payload), e.Envelope)
 	}
+	reader.fetch(204, "PUT", fmt.Sprintf("/v1/senders/%v/allow", e.From), "", nil)
 	reader.fetch(204, "DELETE", "/v1/mail/"+e.ID.String(), "", nil)
 	sender.fetch(204, "DELETE", "/v1/mail/"+sender.firstEvent().ID.String(), "", nil)
 	sender.kill()

@@ -11,12 +11,14 @@ import (
 
 // deliverInvoices runs examples/invoices. What it returns checks the receipts as an auditor does, later on.
 func (l *live) deliverInvoices(networkFile string) (audit func(networkFlag string)) {
-	receiver := l.command("invoices", "-network", networkFile, "receive", "inbox")
+	l.check(os.Mkdir(filepath.Join(l.dir, "outbox"), 0o700))
+	supplier, err := l.command("invoices", "-network", networkFile, "identity", "outbox").Output()
+	l.check(err)
+	receiver := l.command("invoices", "-network", networkFile, "receive", "inbox", string(bytes.TrimSpace(supplier)))
 	out, _ := receiver.StdoutPipe()
 	l.check(receiver.Start())
 	defer func() { _, _ = receiver.Process.Kill(), receiver.Wait() }()
 	customer := l.hear(bufio.NewScanner(out), "lnt1")
-	l.check(os.Mkdir(filepath.Join(l.dir, "outbox"), 0o700))
 	invoices := map[string][]byte{}
 	for name, size := range map[string]int{"outbox/17.pdf": 900, "outbox/18.pdf": 300_000} {
 		invoices[name] = l.randomFile(name, size) // and the second run must not send the first again

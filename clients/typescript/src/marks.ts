@@ -12,6 +12,7 @@ import { Deadline, sleep } from "./patience.js";
 import { type Limits, maxRounds } from "./questions.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
 import { Heads, RollbackError, type Shortfalls } from "./rollback.js";
+import { tallyStanding } from "./rules.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
 
@@ -372,22 +373,33 @@ export const askLoss = async (section: Section, identity: Identity, place: Place
 /** How far some streams are acknowledged, with the words by which that is known, and how many of them include an honest one. */
 export interface Recalled {
   numbers: bigint[];
+  /** A block takes a whole quorum. That shares an honest member with any that has undone it, so a drain misses no mail. */
+  blocked: boolean[];
   words: Word[];
   witnesses: number;
   quorum: number;
 }
 
-/** Learns how far some streams are acknowledged. */
+/** Learns how far some streams are acknowledged, and whether their senders are blocked. */
 export function recall(section: Section, asker: Asker, streams: Stream[], signal?: AbortSignal, reached: bigint[] = []): Promise<Recalled | undefined> {
   const newTally = (roster: Hex[]): Tally<Recalled> => {
     const [tally, words] = [tallyAcknowledged(roster, streams.length), new Map<Hex, Word>()];
+    const blocks = tallyStanding(roster, "blocked", streams.length);
     return (from, word) => {
       words.set(from, word);
-      const numbers = tally(from, word);
-      return numbers && { numbers, words: [...words.values()], witnesses: witnesses(roster), quorum: quorum(roster) };
+      const [numbers, blocked] = [tally(from, word), blocks(from, word)?.map(({ yes }) => yes >= quorum(roster))];
+      return numbers && blocked && { numbers, blocked, words: [...words.values()], witnesses: witnesses(roster), quorum: quorum(roster) };
     };
   };
-  return canvassAs(section, asker, { streams, reached }, newTally, signal);
+  return canvassAs(section, asker, { streams, reached, rules: true }, newTally, signal);
+}
+
+/** Learns whether a stream's sender is allowed. If the members differ for long, an honest one's word will do. */
+export function askAllowed(section: Section, identity: Identity, stream: Stream, signal?: AbortSignal): Promise<boolean | undefined> {
+  return canvass(section, identity, { box: "inbox", streams: [stream], device: onlyDevice, acks: [], rules: true }, (roster) => {
+    const tally = tallyStanding(roster, "allowed", 1);
+    return (from, word) => tally(from, word)?.every(({ yes, no }) => yes >= witnesses(roster) && no < quorum(roster));
+  }, signal);
 }
 
 /** How often a member answers each question of a count, before it counts though its answers differ. */

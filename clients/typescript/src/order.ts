@@ -5,6 +5,7 @@ import type { Mail } from "./inbox.js";
 import { type Claim, type Place, type Position, start, type Stream, streamID, unsettled } from "./mail.js";
 import type { Recalled } from "./marks.js";
 import type { Deadline } from "./patience.js";
+import { Screen } from "./rules.js";
 import { isSequel } from "./sequel.js";
 import { differs, type Trailed, trailTo } from "./trail.js";
 import { baseOf, Turns } from "./turns.js";
@@ -84,6 +85,7 @@ interface Correspondent {
 export class Order {
   readonly handedOut = new Map<Hex, Position>();
   readonly turns = new Turns();
+  readonly screen = new Screen();
   /** Those that it has handed out before, under other names of their streams. The application is not to get them. */
   readonly repeats = new WeakSet<Mail>();
   /** Up to handedOut. */
@@ -138,6 +140,7 @@ export class Order {
     const { recalled, parked, foremost, cleared, settled, surveyed } = this;
     for (const each of [recalled, parked, foremost, cleared, settled, surveyed]) each.clear();
     this.endHaste();
+    this.screen.forget();
     [this.bytes, this.untouched, this.withheld] = [0, 1n << 64n, undefined];
     [this.attempt, this.unchecked, this.upToDate] = [attempt, false, false];
   }
@@ -145,6 +148,12 @@ export class Order {
   /** Has the reading begin anew, since mail that it has in hand or on the line may have been counted as missed. */
   startOver(): void {
     this.attempt?.end();
+  }
+
+  /** Starts over if mail of some senders may be in hand, in any streams but those that have just been asked about. */
+  startOverFor(senders: Hex[], asked: Hex[] = []): void {
+    const isOther = (id: Hex) => senders.some((sender) => id.startsWith(sender)) && !asked.includes(id);
+    if (senders.length > 0 && [...this.recalled.keys()].some(isOther)) this.startOver();
   }
 
   private get halted(): boolean {
@@ -178,7 +187,8 @@ export class Order {
 
   /** How far a stream is handed out, parked or passed over. */
   verified(id: Hex): Position {
-    const [held, out] = [this.parked.get(id)?.at(-1)!.to ?? this.passed?.get(id)?.position, this.handedOut.get(id) ?? start];
+    const held = this.parked.get(id)?.at(-1)!.to ?? this.passed?.get(id)?.position ?? this.screen.reached(id);
+    const out = this.handedOut.get(id) ?? start;
     return held && held.number > out.number ? held : out;
   }
 
@@ -186,7 +196,8 @@ export class Order {
    * Takes what the section says of some streams. Members count the messages that have ever left the mailbox from each one's sender,
    * and any more than this reader has had were acknowledged elsewhere. An honest member's word gives no more than the truth.
    */
-  recall(streams: Stream[], { numbers, words, witnesses }: Recalled): void {
+  recall(streams: Stream[], { numbers, blocked, words, witnesses }: Recalled): void {
+    this.startOverFor(this.screen.note(streams, blocked));
     const ids = streams.map(streamID);
     // The count below goes up to these.
     numbers.forEach((number, at) => this.recalled.set(ids[at]!, greater(this.recalled.get(ids[at]!) ?? 0n, number)));
@@ -203,8 +214,7 @@ export class Order {
       from.missed += more;
       if (more > 0n) grown.push(sender);
     }
-    const isOther = (id: Hex) => grown.some((sender) => id.startsWith(sender)) && !ids.includes(id);
-    if (grown.length > 0 && [...this.recalled.keys()].some(isOther)) this.startOver();
+    this.startOverFor(grown, ids);
   }
 
   /** Takes what a quorum says of the other streams of some senders. Each stream had been served up to a number before it was asked. */
@@ -241,6 +251,8 @@ export class Order {
     this.turns.note(stream);
     this.ranks.set(mail, rank);
     if (!this.isDue(mail.place)) return;
+    // Without a quorum nobody could undo the block.
+    if (this.recalled.has(id) && this.screen.blocks(stream)) return this.screen.passOver(mail.place);
     // One that follows mail which was passed over is passed over too, or that would not be served again.
     const [place, cleared] = [2n * rank + (position.number === 1n ? 1n : 0n), this.cleared.get(id)];
     const waited = this.isSettled({ stream, place, others }) ||
@@ -298,7 +310,8 @@ export class Order {
   age(): Place[] {
     this.watch = { since: Date.now(), fed: new Set() };
     for (const parked of this.byRank()) parked.due = parked.top;
-    return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...this.byRank().map(({ stream, to }) => ({ stream, position: to }))];
+    const parked = this.byRank().map(({ stream, to }) => ({ stream, position: to }));
+    return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...parked, ...this.screen.places];
   }
 
   /**
@@ -373,6 +386,7 @@ export class Order {
     for (const { bytes } of this.parked.get(id) ?? []) this.bytes -= bytes;
     this.parked.delete(id);
     this.passed?.delete(id);
+    this.screen.forget(id);
     this.handed.rewind({ stream, position });
     if (!this.reached({ stream, position })) return;
     from.passed -= this.trailed(id).position.number - position.number;

@@ -37,6 +37,7 @@ export const Send = {
 
 const Run = {
   messages: [1, "bytes", "repeated"], later: [2, "bytes", "repeated"], attestation: [3, "bytes"], ack: [4, "bytes"],
+  blocked: [5, "bool"],
 } as const;
 
 export const Read = {

@@ -81,6 +81,7 @@ describe("files and answers", { timeout: 300_000 }, () => {
     const [content, path, receipt] = [randomBytes(300_001), join(local.dir, "März.pdf"), join(local.dir, "r.json")];
     await writeFile(path, content);
     const delivery = await client.post(bob, await openAsBlob(path), { name: "März.pdf", confirm: true });
+    await local.go("mailbox", "bob", "--allow", client.identity.toString());
     const letters = await local.go("recv", "bob", "--drain", "--into", join(local.dir, "inbox"));
     const letter = letters.find(({ from }) => from === `${client.identity}`); // a greeting from another sender has no order with it
     assert.deepEqual([letter.id, await readFile(join(local.dir, "inbox", "März.pdf"))], [delivery.id, content]);

@@ -192,10 +192,28 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     const unread = [{ from: friend.toString(), messages: 1, bytes: 257 }];
     await settled({ unread, blocked: [pest.toString()], allowed: [friend.toString()] });
     await (await open(t, pest)).send(bob.toString(), "before its section has heard");
-    assert.ok((await drain(reader)).map(text).includes("before its section has heard"));
-    await reader.discard((from) => from === pest.toString());
+    const [hello, ...more] = await drain(reader);
+    assert.deepEqual([text(hello!), more, reader.heldBack, await reader.allows(hello!)], ["hello", [], 1, true]);
     await reader.reset(pest.toString());
+    const waited = (await drain(reader)).find((mail) => text(mail) === "before its section has heard");
+    assert.equal(await reader.allows(waited!), false);
+    await reader.discard((from) => from === pest.toString());
     await settled({ unread, blocked: [], allowed: [friend.toString()] });
+  });
+
+  test("a follower heeds a block that is made meanwhile", async (t) => {
+    const [pest, bob] = [await open(t, identityIn("0")), identityIn("1")];
+    const [reader, ruler] = [await open(t, bob), await open(t, bob)];
+    const reading = reader.receive();
+    await pest.send(bob.toString(), "1");
+    assert.equal(text((await reading.next()).value!), "1");
+    const next = reading.next();
+    await ruler.block(pest.identity.toString());
+    await pest.send(bob.toString(), "2");
+    while (reader.heldBack === 0) assert.equal(await Promise.race([next, sleep(20)]), undefined);
+    await ruler.reset(pest.identity.toString());
+    assert.equal(text((await next).value!), "2");
+    await reading.return();
   });
 
   test("rules that are made at once do not undo each other", async (t) => {

@@ -14,6 +14,7 @@ import { unlisted } from "../src/devices.js";
 import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream, type Word } from "../src/mail.js";
 import { Order } from "../src/order.js";
 import { Deadline } from "../src/patience.js";
+import { tallyStanding } from "../src/rules.js";
 import { Section } from "../src/section.js";
 import { sequelOf } from "../src/sequel.js";
 import { memoryStore } from "../src/store.js";
@@ -470,7 +471,7 @@ test("parked mail that a later question counts as missed is not handed out", () 
   const streams = ["01", "02"].map((nonce) => ({ sender, recipient: bob.address, nonce: nonce.repeat(8) }));
   const ask = (at: number, dropped: bigint) => {
     const words = [{ dropped: [dropped], acknowledged: [0n] }] as Word[];
-    order.recall([streams[at]!], { numbers: [0n], words, witnesses: 1, quorum: 1 });
+    order.recall([streams[at]!], { numbers: [0n], blocked: [], words, witnesses: 1, quorum: 1 });
     const place = { stream: streams[at]!, position: { number: 1n, hash: zeros } };
     return [...order.take({ place, data: new Uint8Array() } as Mail, BigInt(1 + at))];
   };
@@ -478,6 +479,20 @@ test("parked mail that a later question counts as missed is not handed out", () 
   const handed = [...ask(0, 0n), ...ask(1, 1n)]; // the first has been discarded in between
   order.age();
   assert.deepEqual([handed, [...order.drained()], attempt.signal.aborted], [[], [], true]);
+});
+
+test("a third can neither hide mail as blocked, nor deny a block", () => {
+  for (const blocked of [true, false]) {
+    const tally = tallyStanding(roster, "blocked", 1);
+    const say = (seat: number, yes: boolean) => tally(roster[seat]!, (yes ? { standings: ["blocked"] } : {}) as Word);
+    const votes = roster.map((_, seat) => say(seat, seat < 2 ? !blocked : blocked));
+    assert.deepEqual(votes.filter(Boolean), [[blocked ? { yes: 5, no: 2 } : { yes: 2, no: 5 }]]);
+  }
+});
+
+test("a member's flag hides no mail", async (t) => {
+  const run = { ...writer("wanted")(), blocked: true };
+  assert.ok((await secondsToRead(t, true, 10, (call) => (call.say({ runs: [run] }), call.caughtUp()))) < 10);
 });
 
 test("a salvage finishes a file that the section has begun", async () => {

@@ -213,6 +213,8 @@ type Run struct {
 	// Ack is the recipient's own, when the run starts where its acknowledged mail
 	// ends. Without it a reader could not tell that from a node skipping mail.
 	Ack *mail.Ack
+	// Blocked says, on this member's word, that the recipient has blocked the sender.
+	Blocked bool
 }
 
 // CaughtUp says, once, that all that the node held when the call began has been sent.

@@ -24,7 +24,7 @@
 //   - recount.go settles a stream in which another copy of its sender has gone on.
 //   - rollback.go tells when the section has lost what it had, and goes on.
 //   - quorum_read.go asks a quorum how far some streams have come.
-//   - inbox.go and the read files verify, order and acknowledge mail.
+//   - inbox.go and the read files verify, screen, order and acknowledge mail.
 //   - The send_ files decide which member gets which message, and when. Nothing
 //     else knows more of them than the methods of the type sender.
 //

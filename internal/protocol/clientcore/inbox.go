@@ -69,6 +69,7 @@ type inbox struct {
 	enroller      *enroller
 	list          listCheck
 	reader        *reader // the latest
+	rules         senderRules
 }
 
 func (m *Machine) inboxOf(id *Identity) *inbox {
@@ -78,6 +79,7 @@ func (m *Machine) inboxOf(id *Identity) *inbox {
 			unconfirmed: map[mail.Stream]bool{}, salvaged: map[mail.Stream]mail.Position{},
 			sequels: map[mail.Stream][]mail.Stream{}, spreading: map[mail.Stream]time.Time{},
 			lacking: map[mail.Stream]time.Time{}, list: listCheck{next: map[mail.Stream]mail.Position{}},
+			rules: senderRules{blocked: map[quorum.PublicKey]bool{}},
 		}
 		if id.Acking == AsListed {
 			id.inbox.standing = unplaced

@@ -89,7 +89,7 @@ func (in Discard) apply(m *Machine) {
 }
 
 func (in SetRule) apply(m *Machine) {
-	b := m.mailboxFor(in.Task, in.Identity)
+	b := m.ruleMailbox(in.Task, in.Identity, in.Rule.Sender)
 	b.rulesAbout(in.Rule.Sender, func(earlier map[mail.Stream]bool) {
 		b.sendRule(in.Rule.Payload(), func() {
 			if len(earlier) == 0 {
@@ -102,7 +102,7 @@ func (in SetRule) apply(m *Machine) {
 }
 
 func (in DropRules) apply(m *Machine) {
-	b := m.mailboxFor(in.Task, in.Identity)
+	b := m.ruleMailbox(in.Task, in.Identity, in.Sender)
 	b.drop(call.List{}, func(unread *call.Unread) bool {
 		rule, ok := mail.ParseRule(ruleIn(m.network, unread))
 		return ok && rule.Sender == in.Sender

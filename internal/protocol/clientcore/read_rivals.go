@@ -138,6 +138,7 @@ func (r *reader) rewind(stream mail.Stream, to mail.Position) {
 	}
 	delete(r.parked, stream)
 	delete(r.haste.passed, stream)
+	delete(r.screen.passed, stream)
 	at, c := r.cursors[stream], r.sender(stream.Sender)
 	if to.Number > at.yielded.Number {
 		return

@@ -397,6 +397,18 @@ func TestABlockRefusesOnlyWhatHasNotBeenAccepted(t *testing.T) {
 	w.must("the pest, once the rule is gone", w.try(second))
 }
 
+// The sender's section hears of a block from the first receipt, so only the window bounds what it accepts.
+func TestAWindowOfMailCanFollowABlock(t *testing.T) {
+	t.Parallel()
+	w, erin := cramped(t, smallMailbox), application("erin", 3)
+	pest := w.from(application("pest", 0), erin, "")
+	w.must("the rule", w.try(w.from(erin, erin, mail.RuleNonce).say(mail.Rule{Block: true, Sender: pest.secret.Public()})))
+	w.must("a whole window", w.try(pest.write(mail.Window, 1)))
+	if err := w.try(pest.write(1, 1)); !errors.Is(err, mail.ErrMailboxFull) {
+		t.Errorf("the next message got: %v", err)
+	}
+}
+
 func TestForksFillOnlyTheirPartOfTheDisk(t *testing.T) {
 	t.Parallel()
 	w, erin := newNetwork(t, 1), application("erin", 3)

@@ -374,6 +374,7 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 		if len(run.Messages) == 0 {
 			continue // the store has failed
 		}
+		run.Blocked = mb.Space.Standing(&e.Stream) == call.BlockedSender
 		if box.sent <= acknowledged {
 			run.Ack = ack
 		}

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -51,6 +52,33 @@ func (a *Accounts) noteRule(e *stream.Entry) {
 		a.rules.held[slot] = now
 		a.rules.count(now, 1)
 	}
+}
+
+// Standing returns what the rules of a stream's recipient say of its sender.
+func (a *Accounts) Standing(s *mail.Stream) call.Standing {
+	if len(a.rules.held) == 0 {
+		return call.Unruled
+	}
+	switch about := nameOf(a, pairOf(s)); {
+	case a.rules.blocks[about] > 0:
+		return call.BlockedSender
+	case a.rules.allows[about] > 0:
+		return call.AllowedSender
+	}
+	return call.Unruled
+}
+
+// Standings returns that of each stream, or nil if none has a rule.
+func (a *Accounts) Standings(streams []mail.Stream) (standings []call.Standing) {
+	for i := range streams {
+		if standing := a.Standing(&streams[i]); standing != call.Unruled {
+			if standings == nil {
+				standings = make([]call.Standing, len(streams))
+			}
+			standings[i] = standing
+		}
+	}
+	return standings
 }
 
 func (r *rules) count(one rule, more int) {

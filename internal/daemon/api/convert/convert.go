@@ -174,7 +174,9 @@ func DecodeDelivered(d *Decoder, attested *pb.Attested) call.Delivered {
 func EncodeMail(e call.Mail) *pb.ReadResponse {
 	response := &pb.ReadResponse{}
 	for _, run := range e.Runs {
-		encoded := &pb.Run{Messages: EncodeAll(run.Messages), Later: EncodeAll(run.Later), Ack: EncodeOptional(run.Ack)}
+		encoded := &pb.Run{
+			Messages: EncodeAll(run.Messages), Later: EncodeAll(run.Later), Ack: EncodeOptional(run.Ack), Blocked: run.Blocked,
+		}
 		if run.Attestation.Claim != (mail.Claim{}) {
 			encoded.Attestation = wire.Encode(&run.Attestation)
 		}
@@ -230,6 +232,7 @@ func DecodeReadResponse(d *Decoder, response *pb.ReadResponse) call.Event {
 		e.Runs = append(e.Runs, call.Run{
 			Messages: DecodeAll[mail.Message](d, run.GetMessages()), Later: DecodeAll[quorum.Hash](d, run.GetLater()),
 			Attestation: DecodeOrZero[mail.Attestation](d, run.GetAttestation()), Ack: DecodeOptional[mail.Ack](d, run.GetAck()),
+			Blocked: run.GetBlocked(),
 		})
 	}
 	return e

@@ -22,6 +22,7 @@ def show() -> str | None:
     start(nodes)
     identity("bob")
     identity("me")
+    local.must("mailbox", "bob", "--allow", "me")
     assert ask() == 0
     nodes[3 if CONTROL else 0].kill()
     if code := ask():

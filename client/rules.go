@@ -1,0 +1,27 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+)
+
+// Allows asks a quorum whether this identity has allowed a letter's sender. A confirmation tells its sender when the
+// letter was read, and can be shown to anyone, so a program that confirms by itself should ask this first.
+func (c *Client) Allows(ctx context.Context, letter Letter) (bool, error) {
+	if !letter.isFor(c) {
+		return false, errForeignLetter
+	}
+	t, allowed := c.newTask(), new(bool)
+	err := t.run(ctx, clientcore.Allows{
+		Task: &t.Task, Identity: &c.identity, Stream: letter.Message.Stream, Number: letter.Position.Number, Allowed: allowed,
+	})
+	return err == nil && *allowed, err
+}
+
+// HeldBack counts the messages of blocked senders that the latest reading has found in the mailbox, and passed over.
+func (c *Client) HeldBack() uint64 {
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	return c.driver.machine.HeldBack(&c.identity)
+}
