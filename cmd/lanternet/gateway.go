@@ -26,8 +26,8 @@ without making a second message, even after a crash. Mail goes to a webhook, to
 workers with leases, or else to an event stream. The gateway describes its calls
 at /openapi.yaml, and has /livez, /readyz and /metrics.
 
-Whoever can call the gateway acts as the identity, so it listens only on loopback
-unless it is given a token.`
+Whoever can call the gateway acts as the identity, so without a token it listens
+only on loopback, and serves only the user who runs it. That needs Linux.`
 
 const (
 	gatewayPort = "7423"
@@ -55,8 +55,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 	g.nodeFlags(cmd)
 	f := cmd.Flags()
 	f.StringVar(&g.listen, "listen", "127.0.0.1:"+gatewayPort, "`address` to listen on")
-	// A token keeps others from sending and reading as this identity, a gain that has no figure. It is off because the gateway listens on
-	// loopback. Turn it on for any other address, or on a shared machine. It has no journal entry.
+	// A token keeps others from sending and reading as this identity, a gain that has no figure. It is off because the gateway then
+	// serves only its own user. Turn it on for other users or machines. See journal/bugs/SU2.md.
 	f.StringVar(&g.tokenFile, "token-file", "", "`file` with the bearer token that every request must give")
 	f.StringVar(&g.othersFile, "others", "", "`file` of further identities to act for: a name and a token on each line")
 	// A webhook spares the program a connection that it must keep open; no gain was measured. It is off because it needs a URL, and letters are
@@ -162,7 +162,7 @@ func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {
 	}
 	defer listener.Close()
 	if err := config.Permits(listener); err != nil {
-		return fail(exitUsage, err, "give it one with --token-file, and put a proxy with TLS in front of it")
+		return fail(exitUsage, err, "give it one with --token-file, and beyond this machine put a proxy with TLS in front of it")
 	}
 	if os.Getenv("GOGC") == "" {
 		gateway.BoundGarbage(ctx)

@@ -11,8 +11,10 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -32,7 +34,7 @@ func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 	if !slices.ContainsFunc(envelopeParameters, query.Has) {
 		return nil, nil
 	}
-	e = &mail.Envelope{Type: query.Get("type"), Name: query.Get("name")}
+	e = &mail.Envelope{Type: restorePlus(query.Get("type")), Name: query.Get("name")}
 	if query.Has("answers") && e.Answers.UnmarshalText([]byte(query.Get("answers"))) != nil {
 		return nil, badRequest("answers is not the ID of a message, which has 64 hexadecimal digits")
 	}
@@ -47,6 +49,14 @@ func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 		return nil, badRequest("%w", err)
 	}
 	return e, nil
+}
+
+// subtype matches the start of a media type, with a space wherever that may have a plus.
+var subtype = regexp.MustCompile(`^[\w.+-]+/[\w.+-]+( [\w.+-]+)+`)
+
+// restorePlus undoes the reading of a plus as a space in a type such as image/svg+xml, where no space can be.
+func restorePlus(mediaType string) string {
+	return subtype.ReplaceAllStringFunc(mediaType, func(s string) string { return strings.ReplaceAll(s, " ", "+") })
 }
 
 // bodies is the directory that has the contents of the pending records, if they are too large for the journal.

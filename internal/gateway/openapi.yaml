@@ -6,7 +6,7 @@ info:
     Sends and reads as the identity whose token a call has.
     The gateway verifies every receipt and every message itself, and trusts no node.
     Any call may also answer 400 (it has a parameter or a body that it does not take, or two values for one parameter or
-    header), 401 (the token is wrong), 403 (there is no token, and the host is not loopback or the caller is a web page) or 500.
+    header), 401 (the token is wrong), 403 (there is no token, and the host is not loopback or the caller is a web page or another user) or 500.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7423

@@ -46,7 +46,7 @@ func badRequest(format string, args ...any) error {
 func checkRequest(r *http.Request, parameters []string) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
-		return badRequest("the URL's query is malformed: %w", err)
+		return badRequest("the URL's query is malformed: %w; in a value, write %% as %%25 and ; as %%3B", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		if !slices.Contains(parameters, name) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -76,6 +77,18 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 	}
 	if got := g.call("GET", "http://localhost/v1/messages/a?wait=0", ""); got.Code != http.StatusNotFound {
 		t.Errorf("one of them made a message: %s", got.Body)
+	}
+}
+
+func TestAMediaTypeKeepsItsPlus(t *testing.T) {
+	for given, want := range map[string]string{
+		"image/svg+xml": "image/svg+xml", "image/svg%2Bxml": "image/svg+xml", "purchase+order": "purchase order",
+		"application/ld+json%3B+charset%3Dutf-8": "application/ld+json; charset=utf-8",
+	} {
+		query, _ := url.ParseQuery("type=" + given)
+		if e, err := readEnvelope(query); err != nil || e.Type != want {
+			t.Errorf("type=%s gives %v, %v", given, e, err)
+		}
 	}
 }
 

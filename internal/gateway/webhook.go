@@ -8,17 +8,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
 )
 
-// webhookTime is how long a webhook has to take more of a call, and then to answer.
-const webhookTime = 30 * time.Second
+const (
+	// webhookTime is how long a webhook has to take more of a call, and then to answer.
+	webhookTime = 30 * time.Second
+	// Up to maxBuffered of what a connection has taken may wait unread at the webhook, which gets byteTime for each byte.
+	// The gateway's own socket would hide megabytes more, so it takes only maxUnsent beyond what is on its way.
+	maxBuffered, maxUnsent = 1 << 20, 64 << 10
+	byteTime               = time.Second / 16_000
+	// A call that times out keeps an HTTP/2 connection, so only a ping shows that one has died.
+	pingAfter, pingTime = 10 * time.Second, 15 * time.Second
+)
 
 // WebhookSecret signs a webhook's calls, as Standard Webhooks describes.
 type WebhookSecret []byte
@@ -51,10 +63,18 @@ func newWebhook(config *Config) *webhook {
 	return &webhook{url: config.Webhook, secret: config.WebhookSecret, web: http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: config.Workers, IdleConnTimeout: webhookTime,
+			DialContext: (&net.Dialer{Control: limitUnsent}).DialContext, ForceAttemptHTTP2: true,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTime},
 		},
 		// A redirect would turn the POST into a GET, whose success would lose the letter.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
+}
+
+func limitUnsent(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // it only helps slow readers
+	})
 }
 
 func (h *webhook) hand(ctx context.Context, letter *client.Letter, take func() error) error {
@@ -91,15 +111,18 @@ func (h *webhook) call(ctx context.Context, letter *client.Letter) error {
 	return nil
 }
 
-// upload is the body of a call, and tells when the connection takes more of it.
+// upload is the body of a call, and puts its timeout off when the connection takes more of it.
 type upload struct {
 	io.Reader
-	progressed func()
+	ctx   context.Context
+	taken int
 }
 
-func (u upload) Read(p []byte) (int, error) {
-	u.progressed()
-	return u.Reader.Read(p)
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.Reader.Read(p)
+	u.taken += n
+	patience.Renew(u.ctx, time.Duration(min(u.taken, maxBuffered))*byteTime)
+	return n, err
 }
 
 func (h *webhook) request(ctx context.Context, letter *client.Letter, now time.Time) (*http.Request, error) {
@@ -107,7 +130,7 @@ func (h *webhook) request(ctx context.Context, letter *client.Letter, now time.T
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, upload{body, func() { patience.Renew(ctx, 0) }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, &upload{Reader: body, ctx: ctx})
 	if err != nil {
 		return nil, err
 	}
