@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -74,9 +75,10 @@ func (f *fileCopy) create() (*os.File, error) {
 	if f.path == "" {
 		return namelessFile("")
 	}
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+	if err := rawio.MakeDir(filepath.Dir(f.path), 0o700); err != nil {
 		return nil, err
 	}
+	defer rawio.Inherit(f.path + unfinishedCopy)
 	return os.OpenFile(f.path+unfinishedCopy, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 }
 

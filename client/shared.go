@@ -3,9 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -17,7 +17,7 @@ func (c *Config) openStore() (*store, *quorum.Secret, error) {
 	if c.Dir == "" {
 		return nil, nil, errors.New("a client with a DB needs a Dir too")
 	}
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+	if err := rawio.MakeDir(c.Dir, 0o700); err != nil {
 		return nil, nil, err
 	}
 	db := boltfile.Borrow(c.DB)

@@ -30,7 +30,7 @@ func (a *app) newBar() *bar {
 	if h, ok := out.(hasty); ok {
 		out = h.Writer
 	}
-	b := &bar{out: a.stderr, shown: time.Now()}
+	b := &bar{out: queuedNotes{a}, shown: time.Now()}
 	if file, ok := out.(*os.File); ok {
 		info, err := file.Stat()
 		b.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0

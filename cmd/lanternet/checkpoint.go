@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -205,7 +204,7 @@ func signAsAnchors(network *chain.Network, dir string, keys []string, drafts []*
 func (c *checkpointRun) save(network *chain.Network, drafts []*checkpoint.Draft) error {
 	file, err := json.MarshalIndent(drafts, "", "  ")
 	if err == nil {
-		err = os.WriteFile(c.file, append(file, '\n'), 0o644)
+		err = node.ReplaceFile(c.file, append(file, '\n'))
 	}
 	if err != nil {
 		return err

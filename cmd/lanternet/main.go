@@ -71,6 +71,8 @@ type app struct {
 	json           bool
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	log            logQueue // of lines for stderr
+	service        bool     // it runs unattended
 }
 
 func run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -97,13 +99,10 @@ func run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return err
 	}
 	cmd, err := root.ExecuteContextC(context.Background())
-	if err == nil {
-		return 0
-	}
-	if !started {
+	if err != nil && !started {
 		err = fail(exitUsage, err, "see `%s --help`", cmd.CommandPath())
 	}
-	return a.report(err)
+	return a.lastWords(err)
 }
 
 // print writes a result: value as one line of JSON, or else whatever text writes.
@@ -115,9 +114,6 @@ func (a *app) print(value any, text func(w io.Writer)) error {
 	text(out)
 	return out.Flush()
 }
-
-// progress tells a waiting person what is going on.
-func (a *app) progress(format string, args ...any) { fmt.Fprintf(a.stderr, format+"\n", args...) }
 
 // failure is an error with an exit code and the next step to take.
 type failure struct {

@@ -181,7 +181,7 @@ func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter, 
 	charter.Founders = append([]chain.Node{founderAt(founder)}, charter.Founders...)
 	charter.First = chain.Terms{Number: 1, Retires: charter.Founded, Anchors: []chain.Anchor{anchor}, LeastWire: wire.Version}
 	if len(m.offline) == 0 {
-		offline, err := node.EnsureKey(ownOfflineKey)
+		offline, err := node.EnsureOfflineKey(ownOfflineKey)
 		if err != nil {
 			return fail(exitFailure, err, "give an offline key with --offline")
 		}

@@ -8,10 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
@@ -37,14 +38,37 @@ func safeName(name string) (stem, extension string) {
 	return strings.ToValidUTF8(stem[:min(len(stem), maxStem)], ""), extension
 }
 
-// saveFile syncs a letter's content into a directory, whole or not at all, and returns its path. It replaces no file:
+// draftPrefix is followed by a letter's ID, a dash and a random text.
+const draftPrefix = ".lanternet-"
+
+// folder is a directory in which letters are saved.
+type folder struct {
+	path string
+	// drafts returns those that were there at the first call. A kill has left them, or their writers are at work.
+	drafts func() []string
+}
+
+func newFolder(path string) folder {
+	return folder{path, sync.OnceValue(func() []string {
+		dir, err := os.Open(path)
+		if err != nil {
+			return nil // a draft that is left only takes room
+		}
+		defer dir.Close()
+		names, _ := dir.Readdirnames(0)
+		return slices.Clone(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, draftPrefix) }))
+	})}
+}
+
+// save syncs a letter's content into the folder, whole or not at all, and returns its path. It replaces no file:
 // a name that other content has is told apart by the letter's ID. So a letter that comes again makes no second file.
 // Several commands may save one letter at once.
-func saveFile(dir, name string, id quorum.Hash, content io.Reader) (path string, err error) {
+func (f folder) save(name string, id quorum.Hash, content io.Reader) (path string, err error) {
+	dir := f.path
 	if err := rawio.MakeDir(dir, 0o777); err != nil {
 		return "", err
 	}
-	prefix := fmt.Sprintf(".lanternet-%.32s-", id)
+	prefix := fmt.Sprintf("%s%.32s-", draftPrefix, id)
 	draft := filepath.Join(dir, prefix+rand.Text())
 	sum, err := writeDraft(draft, content)
 	defer os.Remove(draft)
@@ -55,9 +79,10 @@ func saveFile(dir, name string, id quorum.Hash, content io.Reader) (path string,
 		return "", err
 	}
 	// The letter's other drafts were left by a kill, or else their writers will find the file.
-	others, _ := fs.Glob(os.DirFS(dir), prefix+"*")
-	for _, other := range others {
-		_ = os.Remove(filepath.Join(dir, other)) // one that is left only takes room
+	for _, other := range f.drafts() {
+		if strings.HasPrefix(other, prefix) {
+			_ = os.Remove(filepath.Join(dir, other)) // one that is left only takes room
+		}
 	}
 	return path, rawio.SyncDir(dir)
 }
@@ -87,6 +112,7 @@ func writeDraft(path string, content io.Reader) (sum []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	rawio.Inherit(path)
 	hash := sha256.New()
 	_, err = io.Copy(io.MultiWriter(file, hash), content)
 	return hash.Sum(nil), errors.Join(err, file.Sync(), file.Close())

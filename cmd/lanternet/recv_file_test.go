@@ -25,7 +25,7 @@ func TestASendersNameLeavesNoDirectoryAndReplacesNoFile(t *testing.T) {
 	for range 2 { // as after a kill
 		for i, c := range cases {
 			id := quorum.Hash{byte(i)}
-			path, err := saveFile(dir, c[0], id, strings.NewReader(id.String()))
+			path, err := newFolder(dir).save(c[0], id, strings.NewReader(id.String()))
 			if saved, _ := os.ReadFile(path); path != filepath.Join(dir, c[1]) || string(saved) != id.String() {
 				t.Errorf("%q is saved as %q: %v", c[0], path, err)
 			}
@@ -40,7 +40,7 @@ func TestASendersNameLeavesNoDirectoryAndReplacesNoFile(t *testing.T) {
 func TestASenderCannotTakeEveryNameOfAFile(t *testing.T) {
 	dir, id := t.TempDir(), quorum.Hash{1}
 	for taken := range 10 {
-		path, err := saveFile(dir, "a.txt", id, strings.NewReader("the letter"))
+		path, err := newFolder(dir).save("a.txt", id, strings.NewReader("the letter"))
 		if saved, _ := os.ReadFile(path); string(saved) != "the letter" {
 			t.Fatalf("with %d of its names taken, it is saved as %q: %v", taken, path, err)
 		}
@@ -58,7 +58,7 @@ func TestTwoCommandsSaveOneFileAtOnce(t *testing.T) {
 		done := make(chan struct{})
 		go func() {
 			defer close(done)
-			path, err := saveFile(dir, "a.txt", quorum.Hash{1}, content)
+			path, err := newFolder(dir).save("a.txt", quorum.Hash{1}, content)
 			if saved, _ := os.ReadFile(path); err != nil || string(saved) != "two halves" {
 				t.Errorf("%q has %q: %v", path, saved, err)
 			}
@@ -75,5 +75,21 @@ func TestTwoCommandsSaveOneFileAtOnce(t *testing.T) {
 	finishSecond()
 	if inside, _ := os.ReadDir(dir); len(inside) != 1 {
 		t.Errorf("the directory has %v", inside)
+	}
+}
+
+// A listing for each file would take seconds in a large folder. So a draft that comes after the first is not seen.
+func TestAFolderIsListedOnceForTheDraftsThatKillsHaveLeft(t *testing.T) {
+	f := newFolder(t.TempDir())
+	for i, removed := range []bool{true, false} {
+		id := quorum.Hash{byte(i)}
+		draft := filepath.Join(f.path, fmt.Sprintf("%s%.32s-left", draftPrefix, id))
+		if err := os.WriteFile(draft, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := f.save("a.txt", id, strings.NewReader("the letter"))
+		if _, missing := os.Stat(draft); err != nil || (missing != nil) != removed {
+			t.Errorf("file %d: %v, and its draft: %v", i, err, missing)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func (a *app) networkKeygenCommand() *cobra.Command {
 		Use: "keygen FILE", Short: "Make an offline key, or print its public half again", Args: cobra.ExactArgs(1),
 		Long: "Make an offline key, and print its public half for `network init` or `network revise`.\nIt signs only revisions of the network file, so keep it away from every node.",
 		RunE: func(_ *cobra.Command, args []string) error {
-			secret, err := node.EnsureKey(args[0])
+			secret, err := node.EnsureOfflineKey(args[0])
 			if err != nil {
 				return err
 			}

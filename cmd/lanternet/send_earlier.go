@@ -15,9 +15,15 @@ import (
 // once none has moved for the timeout, and warns of those that are left.
 func (s *sendRun) passOnEarlier(ctx context.Context) {
 	if left := s.awaitEarlier(ctx, accepted); len(left) > 0 {
-		s.progress("warning: %s from before still saved, but not accepted: %v; do not send it again; `%s` goes on with it",
-			count(len(left), "message"), left[0], s.resumeCommand(""))
+		s.progress("warning: %s from before still saved, but not accepted, starting with %s: %v; do not send it again; `%s` goes on with it",
+			count(len(left), "message"), s.label(left[0].Sending), left[0].why, s.resumeCommand(""))
 	}
+}
+
+// stuck is a message that has not reached a stage.
+type stuck struct {
+	*client.Sending
+	why error
 }
 
 func accepted(ctx context.Context, m *client.Sending) error {
@@ -35,7 +41,7 @@ func delivered(ctx context.Context, m *client.Sending) error {
 
 // awaitEarlier waits until the messages of earlier runs have reached a stage, or none has moved for the timeout.
 // It returns why each that is left has not.
-func (s *sendRun) awaitEarlier(ctx context.Context, stage func(context.Context, *client.Sending) error) (left []error) {
+func (s *sendRun) awaitEarlier(ctx context.Context, stage func(context.Context, *client.Sending) error) (left []stuck) {
 	moved := time.Now()
 	for waiting := s.before; len(waiting) > 0; {
 		m := waiting[0]
@@ -51,7 +57,7 @@ func (s *sendRun) awaitEarlier(ctx context.Context, stage func(context.Context, 
 			continue
 		}
 		if err != nil && !errors.Is(err, mail.ErrConflict) { // ended has told of a conflict
-			left = append(left, err)
+			left = append(left, stuck{m, err})
 		}
 		waiting = waiting[1:]
 	}

@@ -24,6 +24,7 @@ type display struct {
 	h     *home
 	bare  bool
 	into  string
+	files folder // at into
 	names map[client.Identity]string
 }
 
@@ -44,6 +45,9 @@ func (d *display) addFlags(cmd *cobra.Command) {
 // readAs prepares to show an identity's letters.
 func (d *display) readAs(h *home, name string) {
 	d.h, d.into, d.names = h, cmp.Or(d.into, filepath.Join(h.dir, name, "files")), map[client.Identity]string{}
+	if d.files.path != d.into {
+		d.files = newFolder(d.into)
+	}
 	for name, id := range h.identities() {
 		d.names[id] = name
 	}
@@ -64,7 +68,7 @@ func (d *display) show(letter *client.Letter) (_ shown, err error) {
 		return shown{output: d.h.stdout}, err
 	}
 	if isFile(letter) {
-		if result.File, err = saveFile(d.into, letter.Name, letter.ID(), letter.Content()); err != nil {
+		if result.File, err = d.files.save(letter.Name, letter.ID(), letter.Content()); err != nil {
 			return shown{}, fail(exitFailure, fmt.Errorf("a file cannot be saved: %w", err),
 				"it stays in the mailbox; try another --into")
 		}

@@ -18,6 +18,6 @@ func stopSignals() []os.Signal {
 // abortOnCrash makes a panic or a fatal error end the process with SIGABRT. Go's own status is exitUsage, which tells
 // a supervisor not to restart a node, and a script that nothing was sent. No core is dumped, since it would hold keys.
 func abortOnCrash() {
-	_ = syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}) // any process may lower a limit
+	forbidCoreDumps()
 	debug.SetTraceback("crash")
 }

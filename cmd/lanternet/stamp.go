@@ -186,7 +186,7 @@ func (f receiptFile) save(network *chain.Network) (client.Finding, error) {
 		return finding, fail(exitInvalid, err, "that file was not changed")
 	}
 	if after := f.dossier.File(); !bytes.Equal(after, f.before) {
-		return finding, cmp.Or(node.ReplaceFile(f.path, after), err)
+		return finding, cmp.Or(node.RewriteFile(f.path, after), err)
 	}
 	return finding, err
 }

@@ -90,6 +90,8 @@ func checkNumbers(cmd *cobra.Command) {
 			flag.Value = timeValue{flag.Value}
 			if flag.DefValue == "0s" {
 				flag.DefValue = "0" // which the help leaves out
+			} else if flag.Name == "timeout" {
+				flag.Value, flag.Usage = timeoutValue{flag.Value}, flag.Usage+"; 0 is no limit"
 			}
 		}
 	})
@@ -115,6 +117,19 @@ type timeValue struct{ pflag.Value }
 func (v timeValue) Set(text string) error {
 	if d, err := time.ParseDuration(text); err != nil || d < 0 {
 		return errors.New("it must be a length of time in s, m (minutes) or h, such as 30s, 1.5h, or 168h for a week")
+	}
+	return v.Value.Set(text)
+}
+
+// noLimit is a timeout that never runs out, and that can be added to a time.
+const noLimit = 100 * 365 * 24 * time.Hour
+
+// timeoutValue is a timeValue for which zero means no limit.
+type timeoutValue struct{ pflag.Value }
+
+func (v timeoutValue) Set(text string) error {
+	if d, err := time.ParseDuration(text); err == nil && d == 0 {
+		text = noLimit.String()
 	}
 	return v.Value.Set(text)
 }

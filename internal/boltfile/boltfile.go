@@ -72,7 +72,7 @@ func check(path string) error {
 // create makes the file under another name, since bbolt crashes on one that a full disk has cut short.
 func create(path string) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
 	draft, err := os.CreateTemp(dir, ".draft")
@@ -80,6 +80,7 @@ func create(path string) error {
 		return err
 	}
 	defer os.Remove(draft.Name())
+	rawio.Inherit(draft.Name())
 	if err := draft.Close(); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/daemon/transport"
 )
 
@@ -115,7 +116,7 @@ func key(dir node.Dir, network *chain.Network) Finding {
 // space checks that the disk has room, and enough for the node to reach its cap.
 func space(dir string, toCap int64) Finding {
 	var stat syscall.Statfs_t
-	if err := errors.Join(os.MkdirAll(dir, 0o700), syscall.Statfs(dir, &stat)); err != nil {
+	if err := errors.Join(rawio.MakeDir(dir, 0o700), syscall.Statfs(dir, &stat)); err != nil {
 		return Finding{"space", Failed, err.Error(), "choose another --dir"}
 	}
 	free := stat.Bavail * uint64(stat.Bsize)
@@ -142,7 +143,7 @@ func syncs(dir string) Finding {
 }
 
 func timeSyncs(dir string) (time.Duration, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return 0, err
 	}
 	file, err := os.CreateTemp(dir, ".doctor")

@@ -118,13 +118,14 @@ func (b bodies) fill(r *record, content io.Reader) (size int64, err error) {
 
 func (b bodies) write(r *record, content io.Reader) (int64, error) {
 	dir := string(b)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return 0, err
 	}
 	file, err := os.CreateTemp(dir, "")
 	if err != nil {
 		return 0, err
 	}
+	rawio.Inherit(file.Name())
 	r.Content, r.Body = nil, filepath.Base(file.Name())
 	size, err := io.Copy(file, content)
 	return size, errors.Join(err, file.Sync(), file.Close(), rawio.SyncDir(dir), rawio.SyncDir(filepath.Dir(dir)))

@@ -58,7 +58,7 @@ func recvSyncsBeforeItAcknowledges(l *live) {
 	l.name("me", "00")
 	l.name("bob", "11")
 	l.lanternet(0, "", "send", "bob", "the only copy")
-	under := []string{"strace", "-f", "-y", "-e", "trace=write,fsync,fdatasync", "-o", "calls", "sh", "-c", `exec "$0" "$@" > letter.txt`}
+	under := tracingPaths("-e", "trace=write,fsync,fdatasync", "-o", "calls", "sh", "-c", `exec "$0" "$@" > letter.txt`)
 	if code, output := l.attempt("", under, "recv", "bob", "--count", "1", "--bare"); code != 0 {
 		l.Fatal(output)
 	}

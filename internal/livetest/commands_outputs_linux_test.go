@@ -16,6 +16,10 @@ func TestWhatCommandsWrite(t *testing.T) {
 		"recv acknowledges nothing that its output has lost": recvKeepsWhatItsOutputLoses,
 		"a wait is on disk before its command is printed":    waitIsSynced,
 		"a refusal holds up no other mail of a resume":       refusalHoldsUpNoOtherMailOfAResume,
+		"a stuck message names its recipient":                stuckMessageNamesItsRecipient,
+		"a timeout of zero is no limit":                      timeoutOfZeroIsNoLimit,
+		"an idle send holds up no other":                     idleSendHoldsUpNoOther,
+		"root leaves all to the directory's owner":           rootLeavesAllToTheOwner,
 		"stamp goes on past a bad file":                      stampGoesOnPastABadFile,
 		"each receipt goes to its own file":                  receiptsGoToTheirOwnFiles,
 		"a receipt does not replace its content":             receiptDoesNotReplaceItsContent,
@@ -55,7 +59,7 @@ func recvKeepsWhatItsOutputLoses(l *live) {
 
 // A power cut loses a new directory unless its parent is synced afterwards.
 func waitIsSynced(l *live) {
-	under := []string{"strace", "-f", "-y", "-s", "4096", "-o", "calls", "-e", "trace=mkdirat,fsync"}
+	under := tracingPaths("-s", "4096", "-o", "calls", "-e", "trace=mkdirat,fsync")
 	code, said := l.attempt("", under, "send", "bob", "hello", "--await-reply", "--timeout", "3s")
 	calls, err := os.ReadFile(filepath.Join(l.dir, "calls"))
 	l.check(err)
@@ -69,4 +73,13 @@ func waitIsSynced(l *live) {
 			l.Errorf("the name of %s is never synced", dir)
 		}
 	}
+}
+
+// tracingPaths returns a command line for strace. Only root, if just of a user namespace, can read a command's memory.
+func tracingPaths(args ...string) []string {
+	line := append([]string{"strace", "-f", "-y"}, args...)
+	if os.Geteuid() != 0 {
+		line = append([]string{"unshare", "-r"}, line...)
+	}
+	return line
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 // MaxNodes bounds a local network, at about 10 GiB of memory.
@@ -101,7 +102,7 @@ func Start(config Config) (_ *Net, err error) {
 }
 
 func lock(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(dir)

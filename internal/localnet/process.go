@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 const (
@@ -37,10 +38,11 @@ func (n *Net) spawn(member Node) error {
 		return errors.New("the network has been stopped")
 	}
 	dir := string(n.Dir(member.ID))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
 	log, err := os.Create(n.logFile(member.ID))
+	rawio.Inherit(n.logFile(member.ID))
 	if err != nil {
 		return err
 	}

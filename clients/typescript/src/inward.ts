@@ -4,6 +4,15 @@
 
 const dns = globalThis.process?.getBuiltinModule?.("node:dns");
 
+/** A name in use is looked up again this often, while its calls go on. One that is idle for longer starts afresh. */
+const recheckMs = 30_000;
+const maxNames = 1024;
+
+type Reach = "private" | "public" | "unknown";
+
+/** The names that are public, or are being looked up. Node's `lookup` has no cache. */
+const names = new Map<string, { reach: Promise<Reach>; asked: number; used: number }>();
+
 /** What an open client knows first hand. */
 interface Given {
   nodes: string[];
@@ -40,20 +49,49 @@ function isInward(host: string): boolean {
   return !/^\[[23]\w{3}:/.test(host); // all public addresses are in 2000::/3
 }
 
-async function reachOf(url: string): Promise<"private" | "public" | "unknown"> {
+async function reachOf(url: string): Promise<Reach> {
+  let hostname: string;
   try {
-    const { hostname } = new URL(url);
-    if (/(^|\.)localhost\.?$/.test(hostname)) return "private";
-    const hosts = /^(\[.*|[\d.]+)$/.test(hostname) ? [hostname] : await lookUp(hostname);
+    hostname = new URL(url).hostname;
+  } catch {
+    return "unknown";
+  }
+  if (/(^|\.)localhost\.?$/.test(hostname)) return "private";
+  if (/^(\[.*|[\d.]+)$/.test(hostname)) return isInward(hostname) ? "private" : "public";
+  if (globalThis.process?.versions?.node && !process.getBuiltinModule) {
+    throw new Error(`this version of Node cannot check that ${hostname} is a public address: use 20.19, or 22.3 or later`);
+  }
+  return reachOfName(hostname);
+}
+
+function reachOfName(name: string): Promise<Reach> {
+  const now = performance.now();
+  const known = names.get(name);
+  if (!known || now - known.used > recheckMs) {
+    if (names.size >= maxNames) names.delete(names.keys().next().value!);
+    const reach = lookUp(name).then((found) => {
+      if (found !== "public") names.delete(name);
+      return found;
+    });
+    names.set(name, { reach, asked: now, used: now });
+    return reach;
+  }
+  known.used = now;
+  if (now - known.asked > recheckMs) {
+    known.asked = now;
+    void lookUp(name).then((found) => found === "private" && names.delete(name));
+  }
+  return known.reach;
+}
+
+async function lookUp(name: string): Promise<Reach> {
+  try {
+    const found = await dns.promises.lookup(name, { all: true });
+    const hosts = found.map(({ address }) => address.includes(":") ? new URL(`http://[${address}]`).hostname : address);
     return hosts.some(isInward) ? "private" : "public";
   } catch {
     return "unknown";
   }
-}
-
-async function lookUp(name: string): Promise<string[]> {
-  const found = await dns.promises.lookup(name, { all: true });
-  return found.map(({ address }) => address.includes(":") ? new URL(`http://[${address}]`).hostname : address);
 }
 
 /** Says whether a URL needs no check, since an open client was given it, or is known to be of a private network. */

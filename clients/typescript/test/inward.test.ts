@@ -40,3 +40,31 @@ test("a client is guarded for as long as it is open", async (t) => {
   await ping("http://10.0.0.1", t.signal);
   assert.ok(fetched.mock.callCount() > 0);
 });
+
+test("calls wait for a name's first lookup only, and stop once it is private", async (t) => {
+  t.mock.method(globalThis, "fetch", async () => Response.json({}));
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  let answer = async () => [{ address: "192.0.2.1" }];
+  const lookups = t.mock.method(dns.promises, "lookup", () => answer());
+  guard([], () => ["http://192.0.2.1"], t.signal);
+  const call = (after: number) => ((now += after), ping("http://moving", t.signal));
+  await Promise.all([call(0), call(0)]);
+  await call(20_000);
+  assert.equal(lookups.mock.callCount(), 1);
+  answer = () => new Promise(() => {});
+  await call(20_000);
+  await call(20_000);
+  answer = async () => [{ address: "10.0.0.1" }];
+  await call(20_000);
+  await assert.rejects(call(0), /the network is public/);
+});
+
+test("a version of Node that cannot look a name up does not call it", async (t) => {
+  t.mock.method(globalThis, "fetch", async () => Response.json({}));
+  const { getBuiltinModule } = process;
+  t.after(() => Object.assign(process, { getBuiltinModule }));
+  Object.assign(process, { getBuiltinModule: undefined });
+  guard([], () => ["http://192.0.2.1"], t.signal);
+  await assert.rejects(ping("http://unchecked", t.signal), /this version of Node/);
+});

@@ -78,21 +78,30 @@ func (d Dir) reserve() string { return filepath.Join(string(d), "reserve") }
 func (d Dir) Identity() (*quorum.Secret, error) { return EnsureKey(d.KeyFile()) }
 
 // EnsureKey reads a key file, and makes it if there is none.
-func EnsureKey(path string) (*quorum.Secret, error) {
+func EnsureKey(path string) (*quorum.Secret, error) { return ensureKey(path, inherit) }
+
+// EnsureOfflineKey is EnsureKey for a key that stays its maker's, even if root makes it in another user's directory.
+func EnsureOfflineKey(path string) (*quorum.Secret, error) {
+	return ensureKey(path, func(*os.File) error { return nil })
+}
+
+func ensureKey(path string, prepare func(draft *os.File) error) (*quorum.Secret, error) {
 	secret, err := ReadKey(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return secret, err
 	}
 	secret = quorum.GenerateSecret()
-	return secret, WriteKey(path, secret)
+	return secret, writeKey(path, secret, prepare)
 }
 
 // SaveIdentity writes the node's key. It never replaces one.
 func (d Dir) SaveIdentity(secret *quorum.Secret) error { return WriteKey(d.KeyFile(), secret) }
 
 // WriteKey writes a key file that only its owner can read. It never replaces one.
-func WriteKey(path string, secret *quorum.Secret) error {
-	return write(path, []byte(quorum.Hash(secret.Seed()).String()+"\n"), 0o600, rawio.Publish)
+func WriteKey(path string, secret *quorum.Secret) error { return writeKey(path, secret, inherit) }
+
+func writeKey(path string, secret *quorum.Secret, prepare func(draft *os.File) error) error {
+	return write(path, []byte(quorum.Hash(secret.Seed()).String()+"\n"), 0o600, prepare, rawio.Publish)
 }
 
 // Network returns the network that the node belongs to.
@@ -210,7 +219,7 @@ func ReadKey(path string) (*quorum.Secret, error) {
 }
 
 // ReplaceFile writes a public file, whole or not at all, and syncs it.
-// As a write in place would, it follows a symbolic link and keeps the mode of a file that exists.
+// As a write in place would, it follows a symbolic link and keeps the mode and owner of a file that exists.
 func ReplaceFile(path string, data []byte) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
@@ -218,22 +227,29 @@ func ReplaceFile(path string, data []byte) error {
 	old, err := os.Lstat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return write(path, data, 0o644, os.Rename)
+		return write(path, data, 0o644, inherit, os.Rename)
 	case err != nil:
 		return err
 	case !old.Mode().IsRegular():
 		return fmt.Errorf("%s is not a regular file, nor a link to one", path)
 	}
-	return write(path, data, 0o600, func(draft, path string) error {
-		if err := os.Chmod(draft, old.Mode().Perm()); err != nil {
-			return err
-		}
-		return os.Rename(draft, path)
-	})
+	return write(path, data, 0o600, func(draft *os.File) error {
+		rawio.CopyOwner(draft, old)
+		return draft.Chmod(old.Mode().Perm())
+	}, os.Rename)
 }
 
-// write syncs a draft, and has publish give it its name: rawio.Publish never replaces a file, and os.Rename does.
-func write(path string, data []byte, mode fs.FileMode, publish func(draft, path string) error) error {
+func inherit(draft *os.File) error {
+	rawio.Inherit(draft.Name())
+	return nil
+}
+
+// write syncs a draft, to which prepare gives its owner. Then publish gives it its name: rawio.Publish never replaces
+// a file, and os.Rename does.
+func write(
+	path string, data []byte, mode fs.FileMode,
+	prepare func(draft *os.File) error, publish func(draft, path string) error,
+) error {
 	dir := filepath.Dir(path)
 	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return err
@@ -244,7 +260,7 @@ func write(path string, data []byte, mode fs.FileMode, publish func(draft, path 
 	}
 	defer os.Remove(draft.Name())
 	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(err, prepare(draft), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := publish(draft.Name(), path); err != nil {

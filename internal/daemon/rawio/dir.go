@@ -29,7 +29,7 @@ func SyncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// MakeDir is os.MkdirAll, and makes the name of each new directory durable.
+// MakeDir is os.MkdirAll, and makes the name of each new directory durable. Its owner is as with Inherit.
 func MakeDir(path string, mode fs.FileMode) error {
 	parent := filepath.Dir(filepath.Clean(path))
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
@@ -41,5 +41,6 @@ func MakeDir(path string, mode fs.FileMode) error {
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
 	}
+	Inherit(path)
 	return SyncDir(parent)
 }

@@ -51,7 +51,7 @@ type Reserve struct {
 // NewReserve takes as much of a reserve as there is room for, in dir. No write waits beyond the end of ctx. A nil fs is the real one.
 func NewReserve(ctx context.Context, dir string, fs vfs.FS, log *slog.Logger) *Reserve {
 	if fs == nil {
-		fs = vfs.Default
+		fs = system
 	}
 	r := &Reserve{ctx: ctx, fs: fs, dir: dir, log: log, changed: make(chan struct{}, 1)}
 	r.refill()
@@ -60,7 +60,7 @@ func NewReserve(ctx context.Context, dir string, fs vfs.FS, log *slog.Logger) *R
 
 // FS returns the file system on which to open the store.
 func (r *Reserve) FS() vfs.FS {
-	if r.fs == vfs.Default {
+	if r.fs == system {
 		return disk{patientFS{r.fs, r}} // in this order, since a buffer never writes again after an error
 	}
 	return patientFS{r.fs, r}
