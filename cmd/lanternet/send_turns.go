@@ -45,7 +45,7 @@ func (w waiters) any() bool {
 		return false
 	}
 	defer file.Close()
-	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == unix.EWOULDBLOCK //nolint:errorlint // it is an Errno
+	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == unix.EWOULDBLOCK
 }
 
 // sendInTurns sends the lines of an input that may be silent for days. It closes c, and any client that it opens.
