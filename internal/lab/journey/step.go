@@ -24,7 +24,7 @@ import (
 // Sample is the share of the streams that are followed.
 type Sample float64
 
-// SampleOf returns the sample for a run of so many messages. Each that is followed takes about 600 bytes of summaries.
+// SampleOf returns the sample for a run of so many messages. Each that is followed takes about 300 bytes of summaries.
 func SampleOf(messages float64) Sample {
 	const followed = 8000
 	return Sample(min(followed/max(messages, 1), 1))

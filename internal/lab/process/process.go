@@ -168,7 +168,8 @@ func (p *Process) read(out io.Reader) {
 		p.forgetReport()
 		p.reports <- r
 	}
-	if err := p.cmd.Wait(); err != nil {
+	// A child can die of the signal to leave only before it has set its handler, and so before it has run its node.
+	if err := p.cmd.Wait(); err != nil && !p.diedOf(syscall.SIGTERM) {
 		p.exit = fmt.Errorf("%w: %s", err, p.lastWords())
 	}
 	close(p.done)
@@ -292,7 +293,11 @@ func (p *Process) Exited() bool {
 
 // Killed reports whether the process has died of SIGKILL.
 func (p *Process) Killed() bool {
-	return p.Exited() && p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
+	return p.Exited() && p.diedOf(syscall.SIGKILL)
+}
+
+func (p *Process) diedOf(s syscall.Signal) bool {
+	return p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == s
 }
 
 // OwnPeakBytes returns the most memory that the calling process has had resident.
