@@ -164,8 +164,8 @@ interfaces: clients/typescript/node_modules ## Time sending and reading through 
 	cd clients/typescript && npm run build
 	go test -timeout 0 -run '^$$' -bench 'Interfaces/$(ONLY)' -benchtime 1x ./internal/livetest
 
-full-disks: ## Fill small file systems under real nodes (2 minutes, root)
-	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks'
+full-disks: ## Fill small file systems under real nodes, and stall one (4 minutes, root)
+	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks|DeviceStalls'
 
 fuzz: ## Run every fuzz target for FUZZTIME, and the random attacker of the message path for SCHEMES seeds
 	@for package in $$(go list ./...); do \

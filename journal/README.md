@@ -97,6 +97,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Storage](storage.md)
 - [Upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)
+- [What waking costs](waking.md)
 - [One connection for all of a client's calls](multiplexing.md)
 - [Dead connections, and silent members](dead-connections.md)
 - [Forwarding a client's calls](forwarding.md)

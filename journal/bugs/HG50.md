@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** That speed-up is deleted, with its two thresholds and their test.
 
-**Test.** `TestOpenBugs/HG50`.
+**Test.** `TestOpenBugs/HG50`, and `TestANodeAnswersWhileItsDeviceStalls` for the ring.
 
-**Cost.** Each sync may wake another thread: see [the costs](../cost-since-626e01b6.md).
+**Cost.** Each sync may wake another thread: see [the costs](../cost-since-626e01b6.md). [A ring](../waking.md#the-log) has since won that back.

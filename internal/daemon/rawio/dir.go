@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Publish gives a finished draft its name, or fails with fs.ErrExist. The caller removes the draft if it is left.
@@ -43,4 +44,10 @@ func MakeDir(path string, mode fs.FileMode) error {
 	}
 	Inherit(path)
 	return SyncDir(parent)
+}
+
+// Stamp says which file a path leads to, and when that last changed.
+type Stamp struct {
+	Device, Inode uint64
+	Modified      time.Time
 }

@@ -32,6 +32,9 @@ func Direct(fd uintptr) error {
 // ReadCached never reads on macOS, which cannot promise not to wait.
 func ReadCached(uintptr, []byte, int64) bool { return false }
 
+// StatCached never looks on macOS, likewise.
+func StatCached(string) (_ Stamp, ok bool) { return Stamp{}, false }
+
 func askForStamps(uintptr) {}
 
 func sinceReadable(uintptr) time.Duration { return 0 }

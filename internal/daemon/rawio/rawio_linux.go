@@ -49,6 +49,27 @@ func ReadCached(fd uintptr, p []byte, offset int64) bool {
 	return errno == 0 && int(n) == len(p)
 }
 
+// StatCached returns a file's stamp if the kernel has that in memory, and reports whether it had.
+func StatCached(path string) (_ Stamp, ok bool) {
+	const resolveCached = 0x20
+	name, err := unix.BytePtrFromString(path)
+	if err != nil {
+		return Stamp{}, false
+	}
+	how, here := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolveCached}, unix.AT_FDCWD
+	fd, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT2, uintptr(here), uintptr(unsafe.Pointer(name)),
+		uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
+	if errno != 0 {
+		return Stamp{}, false
+	}
+	var stat unix.Statx_t
+	var empty byte
+	_, _, errno = syscall.RawSyscall6(unix.SYS_STATX, fd, uintptr(unsafe.Pointer(&empty)),
+		unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MTIME, uintptr(unsafe.Pointer(&stat)), 0)
+	_, _, _ = syscall.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
+	return Stamp{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec))}, errno == 0
+}
+
 // readStart reads from the start of a file, and returns how much it got. A failure gets nothing.
 func readStart(fd uintptr, p []byte) int {
 	n, _, errno := syscall.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, 0, 0)

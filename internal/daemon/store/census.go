@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 // draftName is that of a table that Pebble has yet to take.
@@ -116,10 +118,14 @@ func (c *census) pin(paths ...string) error {
 	return nil
 }
 
-// check costs one stat, unless the directory has changed.
+// check makes no call that wakes the scheduler, unless the directory has changed.
 func (c *census) check() error {
 	c.checking.Lock()
 	defer c.checking.Unlock()
+	cached, ok := rawio.StatCached(c.dir)
+	if ok && c.inodes[c.dir] == (inode{cached.Device, cached.Inode}) && cached.Modified.Equal(c.audited) {
+		return nil
+	}
 	now := time.Now()
 	info, err := c.statPinned(c.dir)
 	if err != nil || info.ModTime().Equal(c.audited) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestNothingIsSyncedOnceTheFilesAreGone(t *testing.T) {
@@ -41,6 +42,7 @@ func TestNothingIsSyncedOnceTheFilesAreGone(t *testing.T) {
 			must(t, os.WriteFile(filepath.Join(dir, "notes"), nil, 0o600))
 			must(t, promise())
 			must(t, os.Remove(filepath.Join(dir, "notes")))
+			must(t, os.Chtimes(dir, time.Time{}, time.Now().Add(-time.Hour))) // so that the next audit is remembered
 			must(t, promise())
 			must(t, lose(dir))
 			if err := promise(); !errors.Is(err, ErrGone) || s.Synced() {

@@ -1,14 +1,54 @@
 package store
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"math"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
+
+// The writes take the ring, ordinary calls, or both, by their sizes and by what is still unsynced.
+func TestTheLogsWritesLandInOrder(t *testing.T) {
+	for name, ring := range map[string]bool{"with a ring": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "log")
+			file, err := Disk().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			defer file.Close()
+			log := file.(*logFile)
+			if !ring && log.ring != nil {
+				must(t, log.ring.Close())
+				log.ring = nil
+			}
+			var want []byte
+			for i, record := range [][]int{{blockBytes}, {2 * blockBytes}, {writeBytes, blockBytes}, {blockBytes}, {growthBytes}, {blockBytes}} {
+				for _, size := range record {
+					block := aligned(size)
+					rand.Read(block)
+					_, err := file.Write(block)
+					must(t, err)
+					want = append(want, block...)
+				}
+				if byRing := log.ring != nil && i%2 == 1; log.unsynced == byRing {
+					t.Errorf("record %d needs a sync: %v", i, log.unsynced)
+				}
+				must(t, file.SyncData())
+			}
+			if got, err := os.ReadFile(path); err != nil || !bytes.HasPrefix(got, want) {
+				t.Errorf("the file differs from what was written: %v", err)
+			}
+		})
+	}
+}
 
 // BenchmarkTurns writes messages of 700 bytes to some streams, 50 to a turn, and syncs every turn.
 // Each is read and deleted some messages later, or else kept.
