@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -36,6 +37,8 @@ const (
 	forkShelf       shelf = 'f' // key's ID -> Fork
 	clockShelf      shelf = 't' // zero -> the latest time that Clock has saved
 	rivalShelf      shelf = 'x' // hash of the held key's prefix -> Rival
+	pastShelf       shelf = 'p' // key's ID -> Past
+	leapShelf       shelf = 'j' // key's ID -> the IDs of ancestors, if the links between were not kept
 
 	revisionShelf      shelf = 'v' // number -> the accepted Revision
 	rivalRevisionShelf shelf = 'w' // number -> the first Revision that was refused as its rival
@@ -158,6 +161,14 @@ func (r *records) parents(key *Key) ([]Trusted, bool) {
 		parents = append(parents, parent)
 	}
 	return parents, true
+}
+
+// linked reports whether the archive has had all the links that made a key.
+func (r *records) linked(key *Key) bool {
+	return !slices.ContainsFunc(key.Origins, func(origin quorum.Hash) bool {
+		var parent quorum.Hash
+		return !r.load(originShelf, origin, &parent) || parent == quorum.Hash{}
+	})
 }
 
 // keyVia returns the key that an index names.

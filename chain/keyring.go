@@ -14,6 +14,7 @@ import (
 type keyring struct {
 	*basis
 	heads *table
+	pasts *pastIndex
 	// loose are the ends of chains that an inherited key has passed over. A later merge may lead back to one.
 	loose []Ref
 

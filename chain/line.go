@@ -132,7 +132,7 @@ func (k *keyring) replaced(key Trusted) conflict {
 
 // descend returns the lead for a key that certified links from these parents make.
 func (k *keyring) descend(key Trusted, parents ...lead) lead {
-	child := lead{Trusted: key, roots: parents[0].roots}
+	child := lead{Trusted: key, roots: parents[0].roots, past: k.pasts.derive(key.Key, parents)}
 	for _, parent := range parents {
 		if !child.conflict.found() {
 			child.conflict = cmp.Or(parent.conflict, k.stepsOver(parent.Ref, key.Ref))

@@ -178,4 +178,9 @@ func (p *pruning) forget(key Trusted, link *Link) {
 	p.keyring.unlink(key, link)
 	p.archive.drop(keyShelf, key.Ref.ID)
 	p.archive.drop(supersededShelf, key.Ref.ID)
+	for _, rare := range []shelf{pastShelf, leapShelf} {
+		if p.archive.has(rare, key.Ref.ID) {
+			p.archive.drop(rare, key.Ref.ID)
+		}
+	}
 }
