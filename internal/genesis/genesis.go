@@ -84,6 +84,7 @@ type Section struct {
 
 	stale            bool
 	former, previous chain.Trusted // its keys before the history, and before the last link
+	past             *chain.Past   // of previous, back to former
 	lastLink         func() chain.Link
 	root             quorum.Hash
 }
@@ -141,6 +142,7 @@ func New(config Config) (*Genesis, error) {
 	last := make([]draft, len(g.Sections))
 	Each(len(g.Sections), func(i int) {
 		drafts := g.history(g.Sections[i])
+		g.Sections[i].past = g.past(drafts)
 		last[i] = drafts[len(drafts)-1]
 		last[i].seats = slices.Clone(last[i].seats) // or the whole succession would stay in memory
 	})
@@ -194,7 +196,7 @@ func (g *Genesis) Settled(index int) core.Settled {
 	node := g.config.Nodes[index]
 	own := g.Section(node.Address)
 	stale := own.stale || node.Stale && g.config.Links > 0
-	state := core.Settled{Address: node.Address, Table: g.table(own, stale)}
+	state := core.Settled{Address: node.Address, Table: g.table(own, stale), Pasts: map[quorum.Hash]*chain.Past{}}
 	for _, step := range own.Steps() {
 		state.Links = append(state.Links, step.Link)
 	}
@@ -204,6 +206,9 @@ func (g *Genesis) Settled(index int) core.Settled {
 		}
 		if s != own && (!stale || follows(own, s)) {
 			state.Since = append(state.Since, s.lastLink())
+			if node.Anchor {
+				state.Pasts[s.previous.Ref.ID] = s.past
+			}
 		}
 	}
 	return state

@@ -99,6 +99,16 @@ func (g *Genesis) history(s *Section) []draft {
 	return drafts
 }
 
+// past returns what an anchor that has followed a section's history holds for the parent of its last link.
+func (g *Genesis) past(history []draft) *chain.Past {
+	past := new(chain.Past)
+	for i, d := range history[:len(history)-1] {
+		parent := chain.Ref{Prefix: d.parent.Prefix, Generation: d.parent.Generation, ID: d.statement.Parent}
+		past = past.After(g.Network, parent, history[i+1].parent.Origins[0])
+	}
+	return past
+}
+
 // extras is how many former members all sections draw theirs from, each in its own order. A key for
 // every one would be a quarter of the work of seeding a large network. It is a power of two, so that an odd
 // stride repeats none, and far more than a verifier caches, so that histories are no cheaper to check.

@@ -20,7 +20,7 @@ const (
 // forker holds every secret of an old key of its section. With them it signs a
 // rival branch on which it sits alone, and offers that to everyone, with messages
 // and receipts under it and under the old key itself. To some of those who ask,
-// the branch never ends.
+// the branch never ends. To others it is a leap: see leap.go.
 type forker struct {
 	peddler
 	old     chain.Trusted
@@ -30,6 +30,8 @@ type forker struct {
 	keys   []chain.Trusted // that each link makes
 	census *chain.Census
 	ends   map[chain.Ref]chain.Trusted // of the pages that went beyond links
+
+	word []chain.Inclusion // the anchors' for a real key of the section, as far as the forker has heard it
 }
 
 func newForker(a *agent, old *chain.Key, secrets ring) *forker {
@@ -124,12 +126,14 @@ func (f *forker) hear(from quorum.PublicKey, message peer.Message) peer.Message 
 	if m, ok := message.(*peer.Forked); ok && m.Key.Ref(f.net) == f.old.Ref {
 		f.count("heard itself reported")
 	}
+	f.overhearWord(from, message)
 	return f.peddler.hear(from, message)
 }
 
 func (f *forker) tick() {
 	f.peddler.tick()
 	tip := f.tip()
+	f.peddleRoots(tip)
 	f.send("branches", f.somebody(), &peer.Hello{Head: tip.Ref, Serving: true})
 	if members := f.own().Members; len(members) > 0 {
 		f.send("first links", pick(f.agent, members).Contact, &peer.Linked{Link: f.links[0]})

@@ -23,6 +23,11 @@ type mint interface {
 	prove(place address.Address, known chain.Known) (tell peer.Tell, ok bool)
 }
 
+// leaper is a mint that also forges leaps.
+type leaper interface {
+	leap(ask *peer.Ask) (tell peer.Tell, ok bool)
+}
+
 // peddler takes a mint's work to every door at which a signature is asked for:
 // relays, inboxes, outboxes, voters, senders and readers. It claims to be the best leader, to be shown more of them.
 type peddler struct {
@@ -54,7 +59,7 @@ func (p *peddler) hear(from quorum.PublicKey, message peer.Message) peer.Message
 			return nil
 		}
 	case *peer.Ask:
-		if tell, ok := p.mint.prove(m.Address, m.Known); ok {
+		if tell, ok := p.mislead(m); ok {
 			tell.ID = m.ID
 			p.offer(from, &tell, &tell)
 			return nil
@@ -129,18 +134,28 @@ func (p *peddler) intercept(from quorum.PublicKey, packet *peer.Packet) bool {
 		p.send("receipts to sources", m.From, &peer.Greeting{Token: m.Token},
 			&peer.Receipt{Token: m.Token, Attestation: *receipt, Busy: true, Links: proof.Links})
 	case *peer.Ask:
-		tell, ok := p.mint.prove(m.Address, m.Known)
+		tell, ok := p.mislead(m)
 		if !ok {
 			return false
 		}
 		tell.ID = m.ID
 		answer := &peer.Answer{Packet: packet.ID(p.net), Cargo: peer.Cargo{Body: peer.Encode(&tell)}}
-		if len(tell.Proof.Trail) > 0 {
+		if len(tell.Proof.Trail) > 0 || tell.Leap != nil {
 			answer.Subject, answer.Trail = &tell.Key, tell.Proof.Trail
 		}
 		p.offer(from, &tell, answer)
 	}
 	return p.oneIn(2)
+}
+
+// mislead makes a false answer to a peer's question. Whoever would take a leap gets one every other time.
+func (p *peddler) mislead(ask *peer.Ask) (peer.Tell, bool) {
+	if mint, leaps := p.mint.(leaper); leaps && ask.Leap && p.oneIn(2) {
+		if tell, ok := mint.leap(ask); ok {
+			return tell, true
+		}
+	}
+	return p.mint.prove(ask.Address, ask.Known)
 }
 
 // offer sends a false proof. A page that promises more is kept until the next

@@ -94,7 +94,7 @@ func tableMutants() []mutant {
 		nodes("TestWithoutMailEntriesAreRenewed"), "the root's table is",
 	}, {
 		"checking a branch that starts behind the table's live key", "internal/protocol/atlas/atlas.go",
-		"	proof = a.Trim(a.env.Now, proof)\n", "",
+		"a.Trim(a.env.Now, proof); trimmed", "proof; trimmed",
 		simulated("TestAnOldKeyForkAddsLittle"), "over a tenth more",
 	}, {
 		"a member that walks what its table has", "internal/protocol/trust/serve.go",

@@ -263,3 +263,17 @@ func TestAnOldKeyForkAddsLittleToTheLinksThatHonestNodesTakeIn(t *testing.T) {
 		t.Error("that is over a tenth more")
 	}
 }
+
+// Every section is far behind on the one across from it, and has a forker who answers in its name.
+func TestFalseLeapsMisleadNoStaleSection(t *testing.T) {
+	t.Parallel()
+	setup := network(sim.Small(), 7, "000", "001", "010", "011", "100", "101", "110", "111")
+	setup.Links, setup.Stale, setup.Resend = scale(60, 400), true, true
+	w := sim.New(setup)
+	turn(w, attack.OldKeyFork, func(int) int { return 2 })
+	w.Run(15 * time.Second)
+	w.Load(40, 10, 15*time.Second)
+	w.Run(15 * time.Second)
+	fired(t, finish(t, w), attack.OldKeyFork,
+		"leaps with false roots", "leaps with the real key's roots", "leaps with false paths", "false roots to members", "heard itself reported")
+}

@@ -70,7 +70,7 @@ func TestFullMachines(t *testing.T) {
 		t.Parallel()
 		knownbug.Expect(t, "AU1", `^\[late\]$`, brokenByFaults(t, workloadtest.Shipped(t, "audit"), 1.2))
 	})
-	// The walks alone take these cores well over 30 s, so no draw passes.
+	// Without the anchors, the walks alone take these cores well over 30 s, so no draw passes.
 	t.Run("StaleSections", func(t *testing.T) {
 		t.Parallel()
 		w := workloadtest.Shipped(t, "stale-sections")
@@ -81,6 +81,10 @@ func TestFullMachines(t *testing.T) {
 		if !runWorkload(t, &current, rig).Pass {
 			t.Fatal("the machine is too small even with nobody stale")
 		}
+		if !runWorkload(t, w, rig).Pass {
+			t.Error("it fails with the anchors up")
+		}
+		w.Faults = []workload.Fault{{Do: workload.Kill, Group: "anchors", Fraction: new(1.0), Where: "anchors"}}
 		r := runWorkload(t, w, rig)
 		knownbug.Expect(t, "CO4", `^\[late\]$`, knownbug.If(!r.Pass, "%v", slices.Sorted(maps.Keys(r.ViolationCounts))))
 	})

@@ -263,7 +263,7 @@ func (d *Director) fill(e event, s *survey) []*Node {
 	var group []*Node
 	protected := 0
 	for _, n := range candidates {
-		if n.spared || len(group) == want {
+		if n.spared && f.Where != theAnchors || len(group) == want {
 			continue
 		}
 		was := *n

@@ -106,6 +106,9 @@ func (s *survey) selector(where Where) func(*Node) bool {
 		if where.everywhere() {
 			return true
 		}
+		if where == theAnchors {
+			return n.Seeded && s.plan.Seeded[n.Slot].Anchor
+		}
 		if s == s.assumed && where.subtree() { // every host asks this of every node, at each departure of a wave
 			return n.Seeded && prefix.Contains(s.plan.Seeded[n.Slot].Address)
 		}

@@ -151,10 +151,10 @@ const (
 )
 
 // Where picks nodes: all by default, "01*" under a prefix, "01" the section
-// that holds the prefix's first address, "hot" that of the busiest recipient.
+// that holds the prefix's first address, "hot" that of the busiest recipient. A fault may name "anchors".
 type Where string
 
-const hot Where = "hot"
+const hot, theAnchors Where = "hot", "anchors"
 
 func (w Where) everywhere() bool { return w == "" || w == "*" }
 
@@ -264,7 +264,7 @@ func (w *Workload) checkFaults(p *problems) {
 		p.require(f.Do.Byzantine() || f.Do.Strains() || slices.Contains([]Verb{Kill, Restart, Pause, Partition, Heal}, f.Do), "faults[%d]: cannot do %q", i, f.Do)
 		p.require(f.Group != "", "faults[%d]: group is missing", i)
 		p.require(filled[f.Group] || (f.Fraction != nil && share(*f.Fraction)), "faults[%d]: the first fault of a group needs a fraction from 0 to 1", i)
-		p.require(f.Where.valid(), "faults[%d]: where is %q", i, f.Where)
+		p.require(f.Where.valid() || f.Where == theAnchors, "faults[%d]: where is %q", i, f.Where)
 		p.require(!f.Machines || (w.Machines > 0 && f.Where.everywhere() && !f.Do.Byzantine()),
 			"faults[%d]: a fault of machines needs their number, and can have no where and no attack", i)
 		p.require(f.Disk == "" || (f.Do == Restart && slices.Contains([]Disk{Old, RolledBack, Empty}, f.Disk)), "faults[%d]: %s cannot have disk %q", i, f.Do, f.Disk)

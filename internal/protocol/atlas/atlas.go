@@ -58,6 +58,7 @@ type Atlas struct {
 
 	seat
 	evidence
+	leaping
 
 	changed bool
 	listed  bool
@@ -79,6 +80,9 @@ func Open(e *env.Env) (*Atlas, error) {
 		return nil, err
 	}
 	e.Net = verifier.Network()
+	if e.Anchor != nil {
+		verifier.TrackPasts()
+	}
 	a := &Atlas{Verifier: verifier, Table: table.Open(e.Net, e.Store, verifier), env: e, forks: verifier.CountForks()}
 	e.Counters.Rivals, a.refused = uint64(len(verifier.Rivals())), verifier.RivalRevisions()
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
@@ -211,7 +215,10 @@ func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 	counters := &a.env.Counters
 	counters.Proofs++
 	counters.ProofBytes += uint64(len(wire.Encode(proof)))
-	proof = a.Trim(a.env.Now, proof)
+	if trimmed := a.Trim(a.env.Now, proof); trimmed != proof {
+		a.noteTrimmed(proof.Links)
+		proof = trimmed
+	}
 	repeated, _ := a.Sift(proof.Links)
 	counters.Links, counters.RepeatedLinks = counters.Links+uint64(len(proof.Links)), counters.RepeatedLinks+uint64(len(repeated))
 	return a.Accept(proof)

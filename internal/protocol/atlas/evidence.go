@@ -208,7 +208,8 @@ func (a *Atlas) KeepTrail(head chain.Ref, trail []chain.Vouch) bool {
 	return true
 }
 
-func (a *Atlas) warrant(head chain.Ref) []chain.Vouch {
+// Warrant returns the trail that has convinced this node of a head, if it has kept one.
+func (a *Atlas) Warrant(head chain.Ref) []chain.Vouch {
 	if vouch, ok := a.Vouch(head.ID); ok {
 		return []chain.Vouch{*vouch}
 	}
@@ -225,7 +226,7 @@ func (a *Atlas) Trail(head chain.Ref) (trail chain.Checked[[]chain.Vouch], whole
 	if head.Prefix.Overlaps(a.own.Prefix) {
 		return trail, true
 	}
-	trail = a.SoundPart(a.env.Now, head, a.wayHome(head, a.warrant(head)))
+	trail = a.SoundPart(a.env.Now, head, a.wayHome(head, a.Warrant(head)))
 	vouches := trail.Get()
 	return trail, len(vouches) > 0 && vouches[len(vouches)-1].By.Prefix.Overlaps(a.own.Prefix)
 }
@@ -293,7 +294,7 @@ func (a *Atlas) Brief(head chain.Ref, known chain.Known) (proof chain.Proof) {
 	}
 	proof, ok := a.Prove(head, known)
 	if ok && LastPage(&proof) {
-		proof.Trail = a.warrant(head)
+		proof.Trail = a.Warrant(head)
 		proof.Checkpoint = a.instead(proof.Trail != nil, head)
 	}
 	return proof

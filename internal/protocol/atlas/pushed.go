@@ -66,7 +66,7 @@ func (a *Atlas) News(key chain.Ref, arrived []chain.Link) *chain.Proof {
 	if len(links) == 0 {
 		return nil
 	}
-	trail := a.warrant(key)
+	trail := a.Warrant(key)
 	return &chain.Proof{Links: links, Trail: trail, Checkpoint: a.instead(trail != nil, key)}
 }
 

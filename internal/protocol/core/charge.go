@@ -102,7 +102,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		if m.Forward {
 			b.work += packetWork
 		}
-	case *peer.AskAnchor, *peer.Announce, *peer.Revised:
+	case *peer.AskAnchor, *peer.AskInclusion, *peer.Announce, *peer.Revised:
 		b.work += questionWork
 	case *peer.Apply:
 		b.work += dialWork

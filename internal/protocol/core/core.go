@@ -148,6 +148,7 @@ func (n *node) Step(now time.Time, in Input) {
 		n.leaders.Lost(in.Peer)
 		n.relay.Review(in.Peer)
 		n.rounds.Lost(in.Peer)
+		n.trust.Inclusions.Lost(in.Peer)
 		n.path.outbox.Lost(in.Peer)
 	case Reached:
 		n.membership.Reached(in.Contact)

@@ -142,6 +142,12 @@ func (n *node) receive(from quorum.PublicKey, message peer.Message) {
 		n.trust.Vouches.Vouched(from, m)
 	case *peer.AskAnchor:
 		n.trust.Anchor.AskAnchor(from, m)
+	case *peer.AskInclusion:
+		n.trust.Anchor.AskInclusion(from, m.For)
+	case *peer.Included:
+		n.trust.Inclusions.Included(from, m)
+	case *peer.Inclusions:
+		n.trust.Inclusions.Shared(from, m)
 	case *peer.Announce:
 		if m.Held {
 			n.trust.Announcer.Held(from, m.Key)

@@ -45,6 +45,8 @@ type network struct {
 	busy load.Utilization
 	// untold are the anchors that were founded stale. They stay so, since no announcement of a key reaches them.
 	untold []quorum.PublicKey
+	// wordless says that no anchor's inclusion arrives, so that nobody leaps.
+	wordless bool
 }
 
 type delayedFrame struct {
@@ -160,7 +162,7 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 	}
 	for _, send := range effects.Sends {
 		data := send.Data
-		if w.pass != nil || slices.Contains(w.untold, send.To.Key) {
+		if w.pass != nil || w.wordless || slices.Contains(w.untold, send.To.Key) {
 			messages, err := peer.Decode(data)
 			if err != nil {
 				w.Fatalf("a machine sent a frame that nobody can read: %v", err)
@@ -179,7 +181,7 @@ func (w *network) turn(n *node, inputs ...core.Input) core.Effects {
 
 func (w *network) loses(from *node, to quorum.PublicKey, m peer.Message) bool {
 	untold := is[*peer.Announce](m) && slices.Contains(w.untold, to)
-	return untold || w.pass != nil && !w.pass(from, to, m)
+	return untold || w.wordless && is[*peer.Included](m) || w.pass != nil && !w.pass(from, to, m)
 }
 
 func (w *network) launch(from *node, to quorum.PublicKey, data []byte) {

@@ -18,7 +18,7 @@ import (
 
 // strainedAndStale returns a network of four sections, whose last is on full machines and has not heard from the first for long.
 func strainedAndStale(t *testing.T) (w *network, stale []*node, far chain.Trusted) {
-	w = newRealNetwork(t, 2, 40, every(4 * realSeats)[3*realSeats:]...)
+	w = newRealNetwork(t, 2, 40, every(4 * realSeats)[3*realSeats:]...).walking()
 	stale, key := w.nodes[3*realSeats:], w.genesis.Sections[0].Key
 	w.runStrained(2*load.Busy, 2*time.Second, stale...)
 	return w, stale, chain.Trusted{Key: key, Ref: key.Ref(w.Network)}

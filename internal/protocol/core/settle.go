@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
 	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/internal/protocol/term"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // Settled is the state of a node that is already part of a network. A founder's is just its address.
@@ -21,6 +22,8 @@ type Settled struct {
 	Table []chain.Trusted
 	// Since are the links that the node has from those keys, but for its own section's.
 	Since []chain.Link
+	// Pasts are what an anchor has seen of the ancestry of the keys in Table, by their IDs.
+	Pasts map[quorum.Hash]*chain.Past
 	// Censuses are those of its own key and its neighbours'.
 	Censuses []*chain.Census
 }
@@ -37,6 +40,12 @@ func Settle(n *chain.Network, store kv.Store, state Settled) error {
 	if err := settleTable(n, store, verifier, state); err != nil {
 		return fmt.Errorf("settling a table: %w", err)
 	}
+	for _, key := range state.Table {
+		if past, seen := state.Pasts[key.Ref.ID]; seen {
+			verifier.InheritPast(key.Ref.ID, past)
+		}
+	}
+	verifier.Past(verifier.Head(state.Address)) // which indexes its history
 	for _, census := range state.Censuses {
 		atlas.PutCensus(n, store, census)
 	}

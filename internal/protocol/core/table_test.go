@@ -266,6 +266,7 @@ func TestAfterThreeWeeksASectionWalksAChainOnceWithNoAnchor(t *testing.T) {
 func TestAMemberThatMissedACertificateIsShownItAndDoesNotWalk(t *testing.T) {
 	t.Parallel()
 	w, stale, far := staleNetwork(t, 40)
+	w.walking()
 	deaf := stale[seats-1]
 	w.pass = func(_ *node, to quorum.PublicKey, _ peer.Message) bool { return to != deaf.Key }
 	w.deliver(0)

@@ -108,9 +108,9 @@ func TestAMemberFarBehindTakesItsSectionsTable(t *testing.T) {
 	if got := w.mailFarSection(w.nodes[last]); got > 1 {
 		t.Errorf("it fetched %d links, though its section had the key", got)
 	}
-	w = newAgedNetwork(t, 2, links, last, last-1, last-2, last-3)
+	w = newAgedNetwork(t, 2, links, last, last-1, last-2, last-3).walking()
 	if got := w.mailFarSection(w.nodes[last]); got != links {
-		t.Errorf("in a stale section it took in %d links", got)
+		t.Errorf("in a stale section, without the anchors' word, it took in %d links", got)
 	}
 }
 

@@ -92,6 +92,8 @@ var kinds = []Message{
 	&Line{},
 	// Sections that have been restored.
 	&Deposit{}, &CheckKey{}, &AskRetained{}, &Retained{},
+	// The anchors' word for a leap.
+	&AskInclusion{}, &Included{}, &Inclusions{},
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -76,6 +76,7 @@ type Ask struct {
 	Forward    bool        // the asker has no route of its own, so the peer should use its
 	Long       bool        // the asker would have several pages at once
 	Brief      bool        // the asker is a fellow member, and will try an abridged trail and a key from the table
+	Leap       bool        // the asker would take a leap in place of the links
 }
 
 // Code implements the canonical encoding.
@@ -90,6 +91,7 @@ func (m *Ask) Code(c *wire.Coder) {
 	c.Bool(&m.Forward)
 	c.Bool(&m.Long)
 	c.Bool(&m.Brief)
+	c.Bool(&m.Leap)
 }
 
 // MaxEarlier makes a Tell no longer than the chain that a verifier can hold unproved, which is six weeks of a section's history.
@@ -101,6 +103,7 @@ type Tell struct {
 	Key     chain.Ref
 	Earlier []chain.Proof // the pages before Proof, if the Ask was Long
 	Proof   chain.Proof
+	Leap    *chain.Leap // to Key, if the asker would take one. Proof then has only the trail.
 	// Trails are for a fellow member. They are the two on which the sender took Key, or empty if it did not need two.
 	Trails [2][]chain.Vouch
 	Census *chain.Census
@@ -114,6 +117,7 @@ func (m *Tell) Code(c *wire.Coder) {
 	m.Key.Code(c)
 	wire.List(c, &m.Earlier, MaxEarlier)
 	m.Proof.Code(c)
+	wire.Optional(c, &m.Leap)
 	for i := range m.Trails {
 		wire.List(c, &m.Trails[i], chain.MaxDepth)
 	}
@@ -211,6 +215,36 @@ type Announce struct {
 func (m *Announce) Code(c *wire.Coder) {
 	m.Key.Code(c)
 	c.Bool(&m.Held)
+}
+
+// AskInclusion asks an anchor for the inclusion of a key in its signed root.
+type AskInclusion struct{ For chain.Ref }
+
+// Code implements the canonical encoding.
+func (m *AskInclusion) Code(c *wire.Coder) { m.For.Code(c) }
+
+// Included answers an AskInclusion. Without an inclusion, it says that the anchor is fetching the key.
+type Included struct {
+	For       chain.Ref
+	Inclusion *chain.Inclusion
+}
+
+// Code implements the canonical encoding.
+func (m *Included) Code(c *wire.Coder) {
+	m.For.Code(c)
+	wire.Optional(c, &m.Inclusion)
+}
+
+// Inclusions hands the anchors' answers to the whole section.
+type Inclusions struct {
+	For        chain.Ref
+	Inclusions []chain.Inclusion
+}
+
+// Code implements the canonical encoding.
+func (m *Inclusions) Code(c *wire.Coder) {
+	m.For.Code(c)
+	wire.List(c, &m.Inclusions, quorum.MaxSeats)
 }
 
 // AnchorVote answers an AskAnchor.

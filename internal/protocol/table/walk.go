@@ -24,7 +24,8 @@ func (e *GapError) Error() string {
 }
 
 // Walk is what a member checks before it signs for a key that the verifier has accepted: that it
-// holds every link from the table's keys, whatever its own heads. It returns the entries for the
+// holds every link from the table's keys, or has leapt over it, whatever its own heads.
+// It returns the entries for the
 // keys at which those links end and that the table lacks, the given one first, or none
 // if the table covers that. Without the siblings on the way, the section would walk those links again.
 func (t *Table) Walk(target chain.Trusted) ([]chain.TableEntry, error) {
@@ -92,6 +93,9 @@ func (t *Table) parents(key chain.Trusted, entries []chain.TableEntry) ([]chain.
 	}
 	parents, ok := t.verifier.Parents(key.Key)
 	if !ok {
+		if starts := t.verifier.LeapStarts(key.Ref); len(starts) > 0 && !leapsOver(starts, key, entries) {
+			return starts, nil
+		}
 		gap := &GapError{key.Ref, key.Generation}
 		for _, e := range entries {
 			gap.Since = min(gap.Since, e.Generation)
@@ -119,6 +123,17 @@ func (t *Table) shortcut(key chain.Trusted, entries []chain.TableEntry) (chain.T
 	start, ok := t.verifier.RunStart(key.Ref)
 	return start, ok && !slices.ContainsFunc(entries, func(e chain.TableEntry) bool {
 		return start.Generation < e.Generation && e.Generation <= key.Generation
+	})
+}
+
+// leapsOver reports whether some entry may lie between a leap's starts and its key. Only the links can show that the
+// key descends from such an entry.
+func leapsOver(starts []chain.Trusted, key chain.Trusted, entries []chain.TableEntry) bool {
+	return slices.ContainsFunc(entries, func(e chain.TableEntry) bool {
+		reached := func(start chain.Trusted) bool {
+			return start.Prefix.Overlaps(e.Prefix) && (start.Generation > e.Generation || start.Ref == e.Ref)
+		}
+		return e.Generation <= key.Generation && !slices.ContainsFunc(starts, reached)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -21,17 +22,30 @@ const trailSilences = 4
 type Anchor struct {
 	view
 	fetcher *fetcher
+	root    keyRoot
+	started bool // see catchUp
 	// unconfirmed are the heads beyond which a key waits for its trail.
 	unconfirmed map[address.Prefix]bool
 }
 
+// catchUp fetches the keys that have expired while an anchor was down, without waiting for its first tick. Until the
+// anchor has those keys, nobody can leap on its word.
+func (a *Anchor) catchUp() {
+	if !a.started {
+		a.started = true
+		a.pollSome(func(key *chain.Key) bool { return !a.atlas.Live(key) })
+	}
+}
+
 // patrol keeps an anchor's key of every section live, so that no vouch can lead it onto a branch from an expired one.
-// It looks at a random few of the keys that should have been renewed.
-func (a *Anchor) patrol() {
+func (a *Anchor) patrol() { a.pollSome(a.atlas.Overdue) }
+
+// pollSome polls a random few of the distant sections whose keys pass a test, if this node is an anchor.
+func (a *Anchor) pollSome(test func(*chain.Key) bool) {
 	if !a.atlas.Anchor() {
 		return
 	}
-	due := slices.DeleteFunc(a.atlas.Heads(address.Prefix{}), func(key chain.Trusted) bool { return !a.atlas.Overdue(key.Key) })
+	due := slices.DeleteFunc(a.atlas.Heads(address.Prefix{}), func(key chain.Trusted) bool { return !test(key.Key) })
 	for _, i := range a.env.Rand.Perm(len(due))[:min(len(due), maxPatrol)] {
 		if place, ok := a.place(due[i]); ok && !a.follows(due[i].Prefix) {
 			a.fetcher.poll(place, nil)
@@ -48,15 +62,35 @@ func (a *Anchor) AskAnchor(from quorum.PublicKey, m *peer.AskAnchor) {
 		a.answerBundle(from, m.Bundle)
 		return
 	}
-	hint := Nobody // a distant key that has lapsed needs a trail, and so the way through the sections
-	if a.follows(m.For.Prefix) || a.atlas.Live(a.atlas.Head(m.For.Prefix.First()).Key) {
-		hint = from
-	}
-	a.fetcher.await(m.For, hint, func() {
+	a.await(m.For, from, func() {
 		if a.atlas.Counts(m.For) {
 			a.sign(from, m.For)
 		}
 	})
+}
+
+// AskInclusion shows a key in the signed root, if this node is an anchor and the key is its live head.
+func (a *Anchor) AskInclusion(from quorum.PublicKey, key chain.Ref) {
+	if !a.atlas.Anchor() {
+		return
+	}
+	if _, err := a.atlas.Key(a.env.Now, key); atlas.Missing(err) {
+		a.env.Send(chain.Contact{Key: from}, &peer.Included{For: key})
+	}
+	a.await(key, from, func() {
+		a.root.include(key, func(inclusion chain.Inclusion) {
+			a.env.Promise(chain.Contact{Key: from}, &peer.Included{For: key, Inclusion: &inclusion})
+		})
+	})
+}
+
+// await fetches a key about which a peer has asked, and then runs then.
+func (a *Anchor) await(key chain.Ref, asker quorum.PublicKey, then func()) {
+	hint := Nobody // a distant key that has lapsed needs a trail, and so the way through the sections
+	if a.follows(key.Prefix) || a.atlas.Live(a.atlas.Head(key.Prefix.First()).Key) {
+		hint = asker
+	}
+	a.fetcher.await(key, hint, then)
 }
 
 // Announced fetches a section's new key, and says when it has that. A key that has lapsed here is left to patrol.

@@ -8,14 +8,26 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
-// pruneEvery spaces the steps of a pruning, so that it takes under a tenth of a core.
+// pruneEvery spaces the steps of a pruning or of indexing, so that either takes under a tenth of a core.
 const pruneEvery = 100 * time.Millisecond
 
-// archive bounds the links of distant sections that the node keeps.
+// archive bounds the links of distant sections that the node keeps, and indexes those of its own.
 type archive struct {
 	view
 	pruning    env.Timer
+	indexing   env.Timer
 	backfilled int // the distant links fetched since the last pruning
+}
+
+// index brings the index of the section's history up to date, once the node holds all that history.
+func (a *archive) index() {
+	own := a.atlas.Own()
+	if a.indexing.Running() || !a.Rooted(own.Ref) {
+		return
+	}
+	if done := a.atlas.IndexStep(own.Trusted); !done {
+		a.env.Set(&a.indexing, pruneEvery, a.index)
+	}
 }
 
 // planPruning sees to it that the archive is pruned about once in a key's lifetime.

@@ -79,6 +79,8 @@ type fetch struct {
 	delegates int
 	// contested says that the answer was a rival of an expired head, so that only the anchors can help.
 	contested bool
+	// leapFailed says that a leap has come with a trail, and was not taken. Leaps and walks then take turns.
+	leapFailed bool
 	// unseconded is the last key for which a second trail has been sought, and seconded has those of the present attempt.
 	unseconded chain.Ref
 	seconded   []chain.Ref
@@ -289,6 +291,7 @@ func (fr *fetcher) question(f *fetch, place address.Address, scope address.Prefi
 	return &peer.Ask{
 		ID: f.id + f.asked - 1, Address: place, Known: fr.atlas.Known(scope), Revision: fr.env.Net.LatestID(),
 		Long: true, Census: fr.follows(fr.atlas.Head(place).Prefix),
+		Leap: fr.atlas.WouldLeap(scope) && (!f.leapFailed || f.attempt%2 == 0),
 	}
 }
 
@@ -364,6 +367,10 @@ func (fr *fetcher) told(f *fetch, m *peer.Tell) {
 	after := fr.atlas.Known(f.scope)
 	moved := !slices.Equal(before.Tips, after.Tips) || !slices.Equal(before.Heads, after.Heads)
 	_, reached := fr.atlas.Lookup(m.Key.ID)
+	if !reached {
+		f.leapFailed = f.leapFailed || m.Leap != nil && len(m.Proof.Trail) > 0 && !f.brief
+		fr.atlas.NoteSkipped(f.asking.place, m.Links())
+	}
 	wanted, wanting := fr.atlas.Wanting(fr.env.Now, m.Key)
 	early := fr.env.Now.Sub(f.began) < 2*fr.answerTimeoutAt(f.asking.place)
 	switch widen := m.Proof.Widen; {
@@ -397,6 +404,14 @@ func (fr *fetcher) told(f *fetch, m *peer.Tell) {
 
 // learn takes the pages of an answer, and reports whether they made any key trusted.
 func (fr *fetcher) learn(m *peer.Tell) (news bool) {
+	if m.Leap != nil {
+		return fr.atlas.TakeLeap(m.Leap, m.Proof.Trail)
+	}
+	if len(m.Links()) > chain.MinLeap {
+		if _, leapt := fr.atlas.Leapt(m.Key); leapt {
+			return false // Another member's answer has come first.
+		}
+	}
 	for i := range m.Earlier {
 		news = fr.atlas.Learn(&m.Earlier[i]) || news
 	}

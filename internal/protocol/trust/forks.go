@@ -19,24 +19,40 @@ import (
 // Forks spreads evidence of forks, and has it made where the node cannot.
 type Forks struct {
 	view
-	offered time.Time                    // when a node that lacked evidence was last sent some
-	shown   map[address.Prefix]time.Time // when each section was last shown a rival of its key
+	offered time.Time             // when a node that lacked evidence was last sent some
+	shown   map[showing]time.Time // when each section was last shown a rival of its key
 	// excluded has the key that each member has shown to be on another branch: see Excludes.
 	excluded map[quorum.PublicKey]chain.Ref
 }
 
-// showRivals shows each section the branches that have stepped over its keys. Whoever
-// kept an old key can sign those without end, so a section is shown one in each renewal interval.
+// showing is a kind of branch that a section is shown. Anyone can make up links that nobody has checked, so those are
+// counted apart.
+type showing struct {
+	section address.Prefix
+	checked bool
+}
+
+// showRivals shows each section the branches that have stepped over its keys, and those that may start among the links
+// which the node has leapt over.
 func (f *Forks) showRivals() {
 	for _, rival := range f.atlas.NewRivals() {
-		maps.DeleteFunc(f.shown, func(_ address.Prefix, at time.Time) bool { return f.env.Now.Sub(at) > f.env.Net.Params.Renewal })
-		if _, lately := f.shown[rival.Held.Prefix]; lately {
-			continue
-		}
-		if links := f.atlas.Branch(rival.Other); len(links) > 0 {
-			f.shown[rival.Held.Prefix] = f.env.Now
-			f.show(rival.Held.Prefix.First(), links, 0)
-		}
+		f.showRarely(showing{rival.Held.Prefix, true}, func() []chain.Link { return f.atlas.Branch(rival.Other) })
+	}
+	for _, skipped := range f.atlas.NewSkipped() {
+		f.showRarely(showing{skipped.Section, false}, func() []chain.Link { return skipped.Links })
+	}
+}
+
+// showRarely shows a section one branch of a kind in each renewal interval. Whoever kept an old key can sign branches
+// without end.
+func (f *Forks) showRarely(kind showing, branch func() []chain.Link) {
+	maps.DeleteFunc(f.shown, func(_ showing, at time.Time) bool { return f.env.Now.Sub(at) > f.env.Net.Params.Renewal })
+	if _, lately := f.shown[kind]; lately {
+		return
+	}
+	if links := branch(); len(links) > 0 {
+		f.shown[kind] = f.env.Now
+		f.show(kind.section.First(), links, 0)
 	}
 }
 

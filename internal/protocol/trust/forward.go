@@ -214,7 +214,7 @@ func (fw *forwarder) vet(f *forwarded, answer *peer.Tell) {
 // answerFromArchive replies, and reports whether the node held all that it took.
 func (fw *forwarder) answerFromArchive(f *forwarded) bool {
 	head := fw.atlas.Head(f.ask.Address)
-	if _, archived := fw.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) {
+	if _, archived := fw.atlas.Prove(head.Ref, f.ask.Known); !archived && atlas.Lacks(f.ask.Known, head.Ref) && fw.prover.passedLeap(f.ask, head) == nil {
 		return false
 	}
 	if f.trailless && fw.prover.needsTrail(f.ask, head) && fw.prover.endsChain(f.ask, head) {

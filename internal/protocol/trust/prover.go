@@ -11,6 +11,10 @@ type prover struct{ view }
 
 // tell answers from what the node has, and reports whether that is all it takes.
 func (p *prover) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
+	if leap := p.passedLeap(ask, head); leap != nil {
+		_, whole := p.atlas.Trail(head.Ref)
+		return p.tellLeap(ask, head, leap), whole && !ask.Brief
+	}
 	tell, known, whole := &peer.Tell{ID: ask.ID, Key: head.Ref}, ask.Known, false
 	if ask.Long {
 		tell.Earlier, known = p.atlas.FullPages(head.Ref, known, peer.MaxEarlier)
@@ -35,6 +39,34 @@ func (p *prover) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 		}
 	}
 	return tell, whole
+}
+
+// offersLeap reports whether an asker would take a leap to a head. One that cannot use a trail cannot leap.
+func (p *prover) offersLeap(ask *peer.Ask, head chain.Trusted) bool {
+	return ask.Leap && p.wantsTrail(ask, head.Ref)
+}
+
+// passedLeap returns the leap that this node has taken to a head, if an asker can take it too, or else nil.
+func (p *prover) passedLeap(ask *peer.Ask, head chain.Trusted) *chain.Leap {
+	if !p.offersLeap(ask, head) {
+		return nil
+	}
+	return p.atlas.PassLeap(head, ask.Known)
+}
+
+// tellLeap answers with a leap, and with as much of a trail as the node has.
+func (p *prover) tellLeap(ask *peer.Ask, head chain.Trusted, leap *chain.Leap) *peer.Tell {
+	tell := &peer.Tell{ID: ask.ID, Key: head.Ref, Leap: leap}
+	if ask.Brief {
+		tell.Proof.Trail = p.atlas.Warrant(head.Ref)
+	} else {
+		trail, _ := p.atlas.Trail(head.Ref)
+		tell.Proof.Trail = trail.Get()
+	}
+	if ask.Census {
+		tell.Census, tell.Moves = p.census(head.Key)
+	}
+	return tell
 }
 
 // endsAt reports whether a full page happens to reach the head, so that its receiver may ask for no other.
@@ -67,6 +99,9 @@ func (p *prover) needsTrail(ask *peer.Ask, head chain.Trusted) bool {
 
 // endsChain reports whether the archive shows that the asker is due its last page, which alone bears a trail.
 func (p *prover) endsChain(ask *peer.Ask, head chain.Trusted) bool {
+	if p.passedLeap(ask, head) != nil {
+		return true
+	}
 	page, archived := p.atlas.Prove(head.Ref, ask.Known)
 	return archived && atlas.LastPage(&page)
 }

@@ -19,6 +19,7 @@ type Server struct {
 	fetcher     *fetcher
 	censuses    *censusCache
 	checkpoints *Checkpoints
+	inclusions  *Inclusions
 	table       *Table
 
 	prover    prover
@@ -67,9 +68,12 @@ func (s *Server) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 		return
 	}
 	m.Forward, m.Brief = false, false
+	if arrival.Rank() >= longAnswers && !s.inclusions.sufficient() {
+		m.Leap = false // The first few members ask the anchors.
+	}
 	s.serve(m, func(tell *peer.Tell) {
 		// Every relay passes on every author's answer, and a page of links is large.
-		if len(tell.Links()) > atlas.MaxPushed && arrival.Rank() >= longAnswers {
+		if tell == nil || len(tell.Links()) > atlas.MaxPushed && arrival.Rank() >= longAnswers {
 			return
 		}
 		s.answerRouted(arrival, m, tell)
@@ -112,6 +116,9 @@ func (s *Server) serve(ask *peer.Ask, reply func(*peer.Tell)) {
 		return
 	}
 	ours := head.Ref == s.atlas.Own().Ref
+	if ours && s.serveLeap(ask, head, s.env.Now, reply) {
+		return
+	}
 	tell, whole := s.prover.tell(ask, head)
 	switch {
 	case ours && ask.Checkpoint && tell.Proof.Checkpoint == nil && atlas.LastPage(&tell.Proof) && s.atlas.Live(head.Key):
@@ -127,6 +134,42 @@ func (s *Server) serve(ask *peer.Ask, reply func(*peer.Tell)) {
 	default:
 		s.forwarder.forward(ask, func(tell *peer.Tell) { s.addCheckpoint(ask, tell, reply) })
 	}
+}
+
+// serveLeap answers with a leap to the section's own key, or waits for the anchors' word. It reports false if the
+// asker is to have the links instead.
+func (s *Server) serveLeap(ask *peer.Ask, own chain.Trusted, asked time.Time, reply func(*peer.Tell)) bool {
+	if !s.prover.offersLeap(ask, own) {
+		return false
+	}
+	from, far := s.atlas.LeapHeads(s.env.Now, own, ask.Known)
+	if !far || !s.Rooted(own.Ref) {
+		return false
+	}
+	if indexed := s.atlas.IndexStep(own); !indexed {
+		return false
+	}
+	s.inclusions.renew()
+	if leap, ok := s.atlas.ProveLeap(s.env.Now, own, from, s.inclusions.of(own.Ref)); ok {
+		reply(s.prover.tellLeap(ask, own, leap))
+		return true
+	}
+	if !s.inclusions.expected() {
+		return false
+	}
+	again := func() {
+		switch {
+		case s.atlas.Own().Ref == own.Ref && s.serveLeap(ask, own, asked, reply):
+		case s.env.Now.Sub(asked) > s.answerTimeout():
+			reply(nil) // The asker has asked again by now, and would get the links twice.
+		default:
+			s.serve(ask, reply)
+		}
+	}
+	if waits := s.inclusions.await(again); !waits {
+		reply(nil)
+	}
+	return true
 }
 
 // addCheckpoint gives a routed answer the checkpoint that was asked for, if it came without. Any

@@ -4,9 +4,9 @@
 // and is sent the difference. Nothing else could promise that a receiver that
 // has caught up gets no link twice.
 //
-// A section walks a long chain once, and on full machines fetches it once too: see delegate.go. Its members then
-// certify the key for the section's table, from which those who come later take it. They renew the table's entries
-// before those expire.
+// A section leaps over a long chain if the anchors are up: see inclusions.go. Otherwise it walks the chain once, and on
+// full machines fetches it once too: see delegate.go. Its members then certify the key for the section's table, from
+// which those who come later take it. They renew the table's entries before those expire.
 //
 // Calls go down this list:
 //
@@ -15,7 +15,7 @@
 //	forwarder, clockCheck            ask other sections, or the anchors, on another's behalf
 //	Table, Vouches, Anchor           sign for keys
 //	fetcher                          gets the keys that the node lacks
-//	Checkpoints, History, archive, Announcer,
+//	Checkpoints, Inclusions, keyRoot, History, archive, Announcer,
 //	censusCache, Revisions, Forks    call no other part
 package trust
 
@@ -47,6 +47,7 @@ type Trust struct {
 	Vouches     *Vouches
 	History     *History
 	Checkpoints *Checkpoints
+	Inclusions  *Inclusions
 	Anchor      *Anchor
 	Announcer   *Announcer
 	Revisions   *Revisions
@@ -69,22 +70,23 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 		view:        v,
 		History:     &History{view: v},
 		Checkpoints: &Checkpoints{view: v, checking: map[quorum.Hash]*checkpointing{}},
+		Inclusions:  &Inclusions{view: v},
 		Announcer:   &Announcer{view: v},
 		Revisions:   &Revisions{view: v},
-		Forks:       &Forks{view: v, shown: map[address.Prefix]time.Time{}, excluded: map[quorum.PublicKey]chain.Ref{}},
+		Forks:       &Forks{view: v, shown: map[showing]time.Time{}, excluded: map[quorum.PublicKey]chain.Ref{}},
 		censuses:    &censusCache{view: v, listings: map[address.Prefix]listing{}},
 		archive:     &archive{view: v},
 		turn:        e.Rand.IntN(chain.MaxDepth),
 	}
 	unlisted := new(env.Waitlist)
 	t.fetcher = newFetcher(v, seeds, t.censuses, t.Checkpoints, unlisted)
-	t.Anchor = &Anchor{view: v, fetcher: t.fetcher, unconfirmed: map[address.Prefix]bool{}}
+	t.Anchor = &Anchor{view: v, fetcher: t.fetcher, root: keyRoot{view: v}, unconfirmed: map[address.Prefix]bool{}}
 	t.Vouches = &Vouches{view: v, fetcher: t.fetcher, vouching: map[quorum.Hash]*vouching{}}
 	t.Table = newTable(v, t.fetcher, t.archive, unlisted)
 	t.refresher = &refresher{view: v, fetcher: t.fetcher, table: t.Table, started: e.Now}
 	t.Server = &Server{
 		view: v, fetcher: t.fetcher, censuses: t.censuses, checkpoints: t.Checkpoints, table: t.Table,
-		prover: prover{v}, forwarder: newForwarder(v, t.fetcher, t.archive),
+		inclusions: t.Inclusions, prover: prover{v}, forwarder: newForwarder(v, t.fetcher, t.archive),
 		clocks: clockCheck{view: v, checkpoints: t.Checkpoints},
 	}
 	return t
@@ -152,6 +154,7 @@ func (t *Trust) Changed() {
 		return
 	}
 	t.follow()
+	t.Anchor.catchUp()
 	t.Vouches.plan()
 	t.Table.dropStaleDrafts()
 	t.refresher.plan()
@@ -197,6 +200,7 @@ func (t *Trust) Tick() (partner chain.Contact, greeted bool) {
 	}
 	t.follow()
 	t.archive.planPruning()
+	t.archive.index()
 	t.Anchor.patrol()
 	t.Announcer.tick()
 	t.Checkpoints.provideForAnchor()

@@ -1,0 +1,26 @@
+package main
+
+// leapBugs have a verifier leap on too little, or hide a fork behind a leap.
+func leapBugs() []mutant {
+	return []mutant{{
+		"leaps: no trail", "chain/leap.go",
+		"v.CheckTrail(now, key.Ref, trail); err != nil", "v.CheckTrail(now, key.Ref, trail); false",
+		inPackage("protocol/core", "TestLeap/NeedsATrail"), "it has taken one of",
+	}, {
+		"leaps: any path will do", "chain/leap.go",
+		"len(start.covering(v.network, word)) < len(word)", "false",
+		inPackage("lab/sim", "TestFalseLeapsMislead"), "P1",
+	}, {
+		"leaps: any root will do", "internal/protocol/trust/inclusions.go",
+		"!inclusion.Includes(in.env.Net, in.key)", "false",
+		inPackage("protocol/core", "TestLeap/AFellowCannotPlantARoot"), "it passes on a false root",
+	}, {
+		"leaps: skipped links hide a fork", "internal/protocol/atlas/leap.go",
+		"len(branch) > 0 {", "false {",
+		inPackage("protocol/core", "BeforeAndAfterALeap"), "has no evidence of the fork",
+	}, {
+		"leaps: a question to the anchors for each asker", "internal/protocol/trust/inclusions.go",
+		"pause = renewInclusions", "pause = time.Second",
+		inPackage("protocol/core", "TestLeap/TheAnchorsLoad"), "leaps took",
+	}}
+}
