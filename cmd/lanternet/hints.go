@@ -35,3 +35,11 @@ func (h *home) commandLine(words ...string) string {
 	}
 	return strings.Join(line, " ")
 }
+
+// viaHint ends a hint for a user who has named a node, and may not know that other nodes are called too.
+func (h *home) viaHint() string {
+	if len(h.nodes) == 0 || h.via != "" {
+		return ""
+	}
+	return "; if no other node can be reached from here, add --via " + shellWord(h.nodes[0])
+}

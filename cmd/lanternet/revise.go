@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -16,11 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/protocol/ticket"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
-	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -298,47 +295,4 @@ func (a *app) agree(yes bool, question string) error {
 		return fail(exitUsage, errors.New("nothing was signed"), "answer y, or pass --yes")
 	}
 	return nil
-}
-
-func (a *app) networkPublishCommand() *cobra.Command {
-	var url string
-	cmd := &cobra.Command{
-		Use: "publish DRAFT", Short: "Hand a signed revision to a node, which passes it on", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, draft, err := readDraft(args[0])
-			if err != nil {
-				return err
-			}
-			r := &draft.Revision
-			if network, err = network.Revise(r); err != nil {
-				return fail(exitInvalid, err, "add them with `lanternet network sign`")
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), askTimeout)
-			defer cancel()
-			if err := publish(ctx, api.NewRemote(api.NewTransport(), url), network); err != nil {
-				return err
-			}
-			return a.print(map[string]any{"number": r.Number, "id": network.LatestID()}, func(w io.Writer) {
-				fmt.Fprintf(w, "the node has revision %d, and passes it on. Each node saves it in its network.json: give newcomers that file.\n", r.Number)
-			})
-		},
-	}
-	cmd.Flags().StringVar(&url, "node", ownNode, "a node's API `URL`")
-	return cmd
-}
-
-func publish(ctx context.Context, to api.Remote, network *chain.Network) error {
-	switch err := to.Revise(ctx, network.Revisions()); {
-	case errors.Is(err, mail.ErrConflict):
-		return fail(exitInvalid, errors.New("the node has another revision with one of these numbers, and has refused this one as its rival"), "see \"Rival revisions\" in docs/operating.md")
-	case errors.Is(err, mail.ErrSignature):
-		return fail(exitInvalid, err, "the node may belong to another network")
-	case err != nil:
-		return fail(exitUnreachable, err, "name a running node with --node")
-	}
-	held, err := to.Network(ctx)
-	if err == nil && held.Latest().Number > network.Latest().Number {
-		return fail(exitRefused, fmt.Errorf("the node has revision %d already, and never goes back", held.Latest().Number), "to undo a change, draft a new revision")
-	}
-	return err
 }

@@ -14,12 +14,18 @@ import (
 )
 
 // refuseRecipients refuses words that their sender most likely meant as further recipients, and not as text.
-// That is a first word that names one of this user's identities, and any word that consists of identities.
-func (h *home) refuseRecipients(words []string) error {
-	for i, word := range words {
+// That is any word that consists of identities, and the name of another identity here if it comes before more words.
+// The arguments from dash on, unless that is negative, are text.
+func (s *sendRun) refuseRecipients(args []string, dash int) error {
+	if dash < 0 {
+		dash = len(args)
+	}
+	for i := 1; i < dash; i++ {
+		word := args[i]
 		parts := strings.FieldsFunc(word, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 		identities := len(parts) > 0 && !slices.ContainsFunc(parts, func(part string) bool { return !isIdentity(part) })
-		if identities || i == 0 && h.hasIdentity(word) {
+		leads := i == 1 && len(args) > 2 && word != s.as
+		if identities || leads && s.hasIdentity(word) {
 			return fail(exitUsage, fmt.Errorf("a message has one recipient, and %q would be sent as its text", word),
 				"run `lanternet send` once for each recipient, or put -- before a text that is meant as it is")
 		}

@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** Every word after the first was text.
 
-**Fix.** `send` refuses a word that consists of identities, and a first word that names one of the user's, unless `--` comes before it. Sending to each was rejected: one exit code and one `--receipt` cannot say which of several messages must be sent again.
+**Fix.** `send` refuses a word that consists of identities, and a first word of several that names another of the user's, unless `--` comes before it. Sending to each was rejected: one exit code and one `--receipt` cannot say which of several messages must be sent again.
 
 **Test.** `TestScripts/mistakes`.
 

@@ -164,6 +164,9 @@ func (c *quorumRead) overdue() {
 		c.leave()
 		return
 	}
+	if len(c.called) > 0 && len(c.heard.words) == 0 && c.scope.parent.cause(nil) == nil {
+		c.noteOutcome(c.called[len(c.called)-1], errSilent)
+	}
 	if c.ranks != nil && !c.m.sender.questions.allowCall(c) {
 		c.m.set(&c.alarm, nil, answerTime/4, c.overdue)
 		return
@@ -247,6 +250,7 @@ func (c *quorumRead) ask(request call.Marks, roster quorum.Roster, to *member, n
 		if q := &m.sender.questions; err == nil {
 			q.answered = timer.Later(q.answered, a.since)
 		}
+		c.noteOutcome(to, err)
 		took := m.now.Sub(a.since)
 		switch {
 		case errors.Is(err, mail.ErrOverloaded):
@@ -267,6 +271,16 @@ func (c *quorumRead) ask(request call.Marks, roster quorum.Roster, to *member, n
 			c.retryAfter(took)
 		}
 	})
+}
+
+// noteOutcome tells the caller's scope how the latest call has ended.
+func (c *quorumRead) noteOutcome(to *member, err error) {
+	if err != nil {
+		err = fmt.Errorf("%s: %w", to.API, err)
+	}
+	if caller := c.scope.parent; caller != nil {
+		caller.failure = err
+	}
 }
 
 // count gives the tally each member's word that is signed, and reports whether that has had enough.

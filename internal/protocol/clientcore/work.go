@@ -25,6 +25,8 @@ type scope struct {
 	ended  bool
 	blames bool        // a member that leaves one of its calls unanswered is passed over
 	calls  []*exchange // its own, and those of the scopes under it
+	// failure is why a quorum read that began in it has had no answer of late. It says more than what the work waits for.
+	failure error
 }
 
 func (sc *scope) over() bool {
@@ -34,6 +36,14 @@ func (sc *scope) over() bool {
 		}
 	}
 	return false
+}
+
+// cause returns the scope's failure, or else the trouble that its work has noted.
+func (sc *scope) cause(trouble error) error {
+	if sc == nil {
+		return trouble
+	}
+	return cmp.Or(sc.failure, trouble)
 }
 
 func (m *Machine) end(sc *scope) {
