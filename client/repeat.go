@@ -1,54 +1,131 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"time"
 
+	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// Original names an encrypted message without an envelope, which some client has signed.
+const (
+	// repeatBurst is how many parts of a file are repeated at once.
+	repeatBurst = 16
+	// reachedTime is how long the members have to show that some parts of a file have receipts.
+	reachedTime = 3 * time.Second
+)
+
+var errOtherOriginal = errors.New("the original had other content")
+
+// Original names an encrypted letter that some client has signed. Its fields are those of the letter's Sending.
 type Original struct {
 	To    Identity
 	Nonce [8]byte       // of its stream
 	After mail.Position // of the message before, which must have had its receipt
 	Salt  uint64
-	ID    quorum.Hash
+	ID    quorum.Hash // zero for a letter of several parts
 }
 
-// Repeat sends the message through a client of the same identity, as a backup of its signer would, and waits for its
-// receipt. It is the same message, so it arrives once. Any other payload is refused.
-// Nothing is saved, and after an error the message may still arrive.
+// Repeat sends a letter of Client.Send through a client of the same identity, as a backup of its signer would, and
+// waits for its receipt. It is the same letter, so it arrives once. Any other payload is refused, if there is an ID.
+// Nothing is saved, and after an error the letter may still arrive.
 func (o Original) Repeat(ctx context.Context, c *Client, payload []byte) (Delivery, error) {
-	stream := mail.Stream{Sender: c.config.Secret.Public(), Recipient: o.To.Address(), Nonce: o.Nonce}
-	sealed, err := seal(c.config.Network, c.config.Secret, o.To, stream, o.After, payload)
-	if err != nil {
+	if mail.NeedsEnvelope(payload) {
+		return o.RepeatPost(ctx, c, mail.Envelope{Size: int64(len(payload))}, bytes.NewReader(payload))
+	}
+	return o.repeat(ctx, c, 1, func(_ int, after mail.Position) ([]byte, error) {
+		return seal(c.config.Network, c.config.Secret, o.To, o.stream(c), after, payload)
+	})
+}
+
+// RepeatPost is Repeat for a letter of Client.Post. The envelope must have the original's Sent and Size.
+// A file has no ID to be checked against, so the caller must know that the content and the envelope are the same.
+// Parts that have receipts are not sent again.
+func (o Original) RepeatPost(ctx context.Context, c *Client, e mail.Envelope, content io.ReaderAt) (Delivery, error) {
+	if err := e.Check(); err != nil {
 		return Delivery{}, err
 	}
-	message := mail.Message{Stream: stream, After: o.After, Salt: o.Salt, Rank: mail.Unranked, Payload: sealed}
-	position := message.Sign(c.config.Network, c.config.Secret)
-	if position.Hash != o.ID {
-		return Delivery{}, errors.New("the original had other content")
+	seed := postSeed(c.config.Network, c.config.Secret, o.To.Address(), o.Salt)
+	opening := &Opening{After: o.After, Seed: &seed, Salt: o.Salt, Envelope: &e}
+	delivery, err := o.repeat(ctx, c, e.Parts(), func(index int, after mail.Position) ([]byte, error) {
+		plaintext, err := opening.plaintext(content, index)
+		if err != nil {
+			return nil, err
+		}
+		return opening.payload(c.config.Network, o.To, o.stream(c), after, plaintext)
+	})
+	delivery.Opening = opening
+	return delivery, err
+}
+
+func (o Original) stream(c *Client) mail.Stream {
+	return mail.Stream{Sender: c.config.Secret.Public(), Recipient: o.To.Address(), Nonce: o.Nonce}
+}
+
+// repeat signs a letter's parts again, and sends the last and all that may lack a receipt.
+func (o Original) repeat(
+	ctx context.Context, c *Client, parts int, payloadAt func(index int, after mail.Position) ([]byte, error),
+) (delivery Delivery, err error) {
+	if (parts == 1) == (o.ID == quorum.Hash{}) {
+		return Delivery{}, errOtherOriginal
 	}
-	// A client of its own keeps the stream out of this one's order, state and outcomes.
+	var reached uint64
+	if parts > repeatBurst { // members can recount only a stream's last messages to a sender that is behind
+		asking, cancel := context.WithTimeout(ctx, reachedTime)
+		found, _ := c.ReceiptFrom(asking, o.stream(c), o.After.Number+1) // with none, all parts are sent
+		cancel()
+		reached = found.Receipt.Message.Number
+	}
+	var burst []clientcore.Signed
+	for index, after := 0, o.After; index < parts && err == nil; index++ {
+		patience.Renew(ctx, 0)
+		message := mail.Message{Stream: o.stream(c), After: after, Salt: o.Salt, Rank: mail.Unranked}
+		if len(burst) > 0 { // only the first asks for its rank, and raises those behind it
+			message.Rank = mail.RankAt(time.Time{}) | 1
+		}
+		if message.Payload, err = payloadAt(index, after); err != nil {
+			return Delivery{}, err
+		}
+		after = message.Sign(c.config.Network, c.config.Secret)
+		if parts == 1 && after.Hash != o.ID {
+			return Delivery{}, errOtherOriginal
+		}
+		last := index == parts-1
+		if last || after.Number > reached {
+			burst = append(burst, clientcore.Signed{Message: message, Position: after})
+		}
+		if last || len(burst) == repeatBurst {
+			delivery, err = sendAsBackup(ctx, c, burst)
+			burst = nil
+		}
+	}
+	return delivery, err
+}
+
+// sendAsBackup waits for the receipt of the last of some messages, which follow each other.
+// A client of their own keeps the stream out of c's order, state and outcomes.
+func sendAsBackup(ctx context.Context, c *Client, messages []clientcore.Signed) (Delivery, error) {
 	backup, err := Open(Config{
 		Network: c.config.Network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, Log: noLog,
 	})
 	if err != nil {
 		return Delivery{}, err
 	}
-	delivery, err := restoreOne(backup, clientcore.Signed{Message: message, Position: position}).Delivered(ctx)
+	delivery, err := restoreSigned(backup, messages).Delivered(ctx)
 	return delivery, errors.Join(err, backup.Close())
 }
 
-func restoreOne(c *Client, signed clientcore.Signed) *Sending {
+func restoreSigned(c *Client, messages []clientcore.Signed) (last *Sending) {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
-	o := c.addStream(c.driver.machine.RestoreOne(&c.identity, signed))
+	o := c.addStream(c.driver.machine.RestoreSigned(&c.identity, messages))
 	o.restored = true
-	sending := o.queue[0]
+	last = o.queue[len(o.queue)-1]
 	c.driver.turn()
-	return sending
+	return last
 }

@@ -83,6 +83,29 @@ Receipts wait up to a second for the next claim's page. On a page of their own t
 
 `BenchmarkPost` has one section at three sites. A POST took 1,624 ms against the Go client's 807, and 1,934 against 957 with seven members frozen. That is 2.0 times, where the aim was 1.2.
 
+## Format 5
+
+[GS3](bugs/GS3.md) and [WA54](bugs/WA54.md) both came of a log that said too little to stand in for a lost journal. Pages of earlier formats are read as they are, and cleaning writes them anew.
+
+| To order the claims of two lost streams | |
+|---|---|
+| The message's rank | It is not known when the claim is made, if the stream has yet to ask for it. Not built. |
+| The edition of the claim's page | Each new term restates all claims, in the order of their keys. Not built. |
+| In each claim, a number from the edition at which it was first claimed | Built first. With 5 more bytes a claim, one case of `TestDeletionsFreeALogThatABacklogHasFilled` failed in 5 of 15 runs: the refused pages filled its mailbox a second time, by 5 kB. One more cleaning made room, but that case runs no keeper. |
+| **That number, only in a stream's first claim** | Chosen. A stream whose first claim has gone has begun, and goes first. |
+
+| To say that an answer has come | |
+|---|---|
+| Two bits in the key's entry | An answer can come before the receipt. The bits would pass from the claim to the receipt, and each would write the whole entry again. Not built. |
+| A mark by the message's ID | Nothing ties it to a key once that is spent, so it is never freed. Not built. |
+| **A mark by the key's block and number, with the start of the ID** | Chosen. It is a fact of its own, with its own edition. |
+
+A POST still takes three receipts' time. No further format would shorten that:
+
+- Without the third, a 200 rests on the claim, and on the section's memory of the stream. Claims now name files too, but a section may close a stream after 48 hours. A copy that returns later cannot tell a delivered message from a lost one.
+- Without the first, a copy sends before it knows that its term stands, so two copies can both send a key.
+- Registers at the members, as below, would make each of the log's two steps half a receipt. They would hold the same pages.
+
 ## What is left
 
 The claim cannot overlap the message. If the message arrives and the claim is lost with the gateway, nothing in the network names the key, and a copy sends it again.

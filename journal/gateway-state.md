@@ -23,4 +23,4 @@ Files of up to 64 MiB stay outside, since bbolt never shrinks and a long copy is
 
 ## What is left
 
-[GS1](bugs/GS1.md), [GS2](bugs/GS2.md) and [GS3](bugs/GS3.md).
+[GS1](bugs/GS1.md) and [GS2](bugs/GS2.md).

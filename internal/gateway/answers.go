@@ -48,8 +48,11 @@ func (g *Gateway) deliveredRecord(ctx context.Context, r *http.Request) (*record
 	return kept, nil
 }
 
-// aboutAnswer serves a call that waits for an answer to a message. It answers 204 if the mailbox has none by then.
-func (g *Gateway) aboutAnswer(serve func(ctx, patience context.Context, w http.ResponseWriter, r *record) error) route {
+// aboutAnswer serves a call that waits for an answer to a message. If the mailbox has none by then, it answers
+// 410 if the log has the answer's mark, and otherwise 204.
+func (g *Gateway) aboutAnswer(
+	kind answerKind, serve func(ctx, patience context.Context, w http.ResponseWriter, r *record) error,
+) route {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel, err := waiting(r)
 		if err != nil {
@@ -67,15 +70,23 @@ func (g *Gateway) aboutAnswer(serve func(ctx, patience context.Context, w http.R
 				return err
 			}
 		}
+		mark := markOf(g.scope+kept.Key, kept.Receipt.ID, kind)
+		if g.keyLog.keys.hasMark(mark) {
+			ctx = expired(errNoReceiptYet) // it has come, so one look is enough
+		}
 		err = serve(r.Context(), ctx, w, kept)
 		if errors.Is(err, client.ErrIncomplete) {
 			return problem{err, http.StatusServiceUnavailable}
 		}
-		if errors.Is(err, client.ErrNoAnswer) {
-			w.WriteHeader(http.StatusNoContent)
-			return nil
+		if !errors.Is(err, client.ErrNoAnswer) {
+			return err
 		}
-		return err
+		if g.learnOfCopies(r.Context(), kept.Key); g.keyLog.keys.hasMark(mark) {
+			const text = "the %v has come and has left the mailbox, and only another copy of the gateway's state has it"
+			return problem{fmt.Errorf(text, kind), http.StatusGone}
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
 	}
 }
 

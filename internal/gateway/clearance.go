@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/lanternet/lanternet/client"
 )
@@ -12,22 +11,19 @@ import (
 // whatever has left is in the log, however old the disk or the memory that the gateway goes on from. Receipts and
 // deletions follow, so that such a copy can also say what became of a key.
 
-// deletionWait is how long a reading of the log may hold up the answer for a delivered key.
-const deletionWait = 5 * time.Second
-
 // ahead adds to some chores what only the journal knows of the identity's entries in the log, as after a kill.
 func (g *Gateway) ahead(entries []entry, c *chores) error {
-	var keys []string
+	var keys, receipted []string
 	for _, e := range entries {
 		_, key := splitScope(e.Key)
 		keys = append(keys, key)
 		if e.Receipt != nil {
-			continue
-		}
-		if r, err := g.journal.get(key); err == nil && r.State == delivered {
-			c.receipts = append(c.receipts, g.entry(r))
+			receipted = append(receipted, key)
+		} else if r, err := g.journal.get(key); err == nil && r.State == delivered {
+			receipted, c.receipts = append(receipted, key), append(c.receipts, g.entry(r))
 		}
 	}
+	g.reconciler.add(receipted...)
 	deleted, err := g.journal.spentAmong(keys)
 	for _, key := range deleted {
 		c.deletions = append(c.deletions, g.scope+key)
@@ -72,9 +68,10 @@ func (g *Gateway) takeBack(to client.Identity, first *client.Sending) error {
 }
 
 // logged reports whether a record may be told. A delivery may not before the log has it, or a copy could deny it.
+// Until the log has been read, the journal's word for that is enough.
 func (g *Gateway) logged(r *record) bool {
 	_, stage := g.inLog(r.Key)
-	return r.State != delivered || stage >= arrived
+	return r.State != delivered || stage >= arrived || r.wasLogged && !g.keyLog.wasRead.Load()
 }
 
 // awaitLogged waits until a record may be told.
@@ -89,6 +86,7 @@ func (g *Gateway) awaitLogged(ctx context.Context, r *record) error {
 		}
 		if !noted { // the log may be a new one
 			g.chores.add(func(c *chores) { c.receipts = append(c.receipts, g.entry(r)) })
+			g.reconciler.add(r.Key)
 		}
 		if err := g.awaitKeys(ctx, change); err != nil {
 			return err
@@ -121,29 +119,11 @@ func isUnused(r *record, err error) bool {
 	return errors.Is(err, errNoSuchKey) || err == nil && r.State == refused
 }
 
-// learnOfDeletions waits for a reading of the log if a key is delivered, since another copy may have deleted the key.
-// A gateway that is cut off must still give its receipts. So once a reading is overdue, nobody waits until it has ended.
-func (g *Gateway) learnOfDeletions(ctx context.Context, key string) {
-	_, stage := g.inLog(key)
-	if stage != arrived || g.overdue.Load() > 0 {
-		return
-	}
-	over := make(chan struct{})
-	go func() {
-		late := time.AfterFunc(deletionWait, func() {
-			g.overdue.Add(1)
-			close(over)
-		})
-		_ = g.reread(g.open) // it fails only as the gateway ends
-		if late.Stop() {
-			close(over)
-		} else {
-			g.overdue.Add(-1)
-		}
-	}()
-	select {
-	case <-over:
-	case <-ctx.Done():
+// learnOfCopies waits briefly for a reading of the log, if a key is delivered or the log has not been read.
+// Another copy may have deleted the key, or have claimed it for a message that new ones must not overtake.
+func (g *Gateway) learnOfCopies(ctx context.Context, key string) {
+	if _, stage := g.inLog(key); stage == arrived || !g.keyLog.wasRead.Load() {
+		g.waitBriefly(ctx, func() { _ = g.reread(g.open) }) // it fails only as the gateway ends
 	}
 }
 

@@ -90,9 +90,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 8) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 9) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 8, and this build reads 1 to 7") {
+	if err == nil || !strings.Contains(err.Error(), "has format 9, and this build reads 1 to 8") {
 		t.Error(err)
 	}
 }

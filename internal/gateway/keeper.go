@@ -5,14 +5,19 @@ import (
 	"encoding/base64"
 	"errors"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 )
+
+// briefWait is how long the log may hold up what a gateway that is cut off must still do.
+const briefWait = 5 * time.Second
 
 // keeper is the one goroutine that uses a keyLog, for all the identities that have their keys in it.
 // Their chores share its pages, so a thousand identities that post at once cost about as much as one.
@@ -21,7 +26,7 @@ type keeper struct {
 	chores  *choreList
 	keeping context.Context // ends with keepKeys
 	stop    context.CancelCauseFunc
-	overdue atomic.Int32 // counts the waits for a reading that have outlasted deletionWait, and still go on
+	overdue atomic.Int32 // counts the waits for the log that have outlasted briefWait, and still go on
 }
 
 func newKeeper(log *slog.Logger) *keeper {
@@ -54,19 +59,23 @@ type chores struct {
 	held      []held     // in order for each recipient
 	receipts  []entry
 	deletions []string
+	answers   map[answer]bool
 	asked     bool          // somebody waits for a reading
 	done      chan struct{} // is closed once they are settled
 }
 
 // choreList gathers chores for a keeper.
 type choreList struct {
-	mu   sync.Mutex
-	next *chores
-	wake chan struct{}
+	mu    sync.Mutex
+	taken *chores // the last, as far as settling needs them
+	next  *chores
+	wake  chan struct{}
 }
 
+func newChores() *chores { return &chores{answers: map[answer]bool{}, done: make(chan struct{})} }
+
 func newChoreList() *choreList {
-	return &choreList{next: &chores{done: make(chan struct{})}, wake: make(chan struct{}, 1)}
+	return &choreList{taken: newChores(), next: newChores(), wake: make(chan struct{}, 1)}
 }
 
 // add changes the next chores, and returns a channel that is closed once they are settled.
@@ -78,11 +87,24 @@ func (l *choreList) add(change func(*chores)) <-chan struct{} {
 	return l.next.done
 }
 
-func (l *choreList) take() (taken *chores) {
+func (l *choreList) take() *chores {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	taken, l.next = l.next, &chores{done: make(chan struct{})}
+	taken := l.next
+	l.taken, l.next = &chores{answers: taken.answers, done: taken.done}, newChores()
 	return taken
+}
+
+// settling returns the channel of the chores that have an answer, unless those are long settled.
+func (l *choreList) settling(a answer) <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range []*chores{l.taken, l.next} {
+		if c.answers[a] {
+			return c.done
+		}
+	}
+	return nil
 }
 
 // keepKeys settles chores until the keeper is stopped, or something fails for good.
@@ -146,11 +168,14 @@ func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
 	for _, key := range c.deletions {
 		k.keyLog.deletions[key] = true
 	}
+	if err := k.keyLog.markAnswers(k.keeping, slices.Collect(maps.Keys(c.answers))); err != nil {
+		return nil, err
+	}
 	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
 	offers := make([]offer, len(c.held))
 	for i, h := range c.held {
 		offers[i].entry = h.owner.entry(h.record)
-		offers[i].Salt, offers[i].Place = h.sending.Message.Salt, placeOf(h.sending)
+		offers[i].Salt, offers[i].Place = h.sending.Message.Salt, placeOf(h.sending, h.record.Envelope)
 	}
 	verdicts, err := k.keyLog.settle(k.keeping, offers, c.asked)
 	if err != nil {
@@ -178,6 +203,31 @@ func (k *keeper) awaitKeys(ctx context.Context, step <-chan struct{}) error {
 		return context.Cause(ctx)
 	case <-k.keeping.Done():
 		return context.Cause(k.keeping)
+	}
+}
+
+// waitBriefly runs a wait for the log, and returns after briefWait at most. Once such a wait is overdue, no other
+// begins until it has ended.
+func (k *keeper) waitBriefly(ctx context.Context, wait func()) {
+	if k.overdue.Load() > 0 {
+		return
+	}
+	over := make(chan struct{})
+	go func() {
+		late := time.AfterFunc(briefWait, func() {
+			k.overdue.Add(1)
+			close(over)
+		})
+		wait()
+		if late.Stop() {
+			close(over)
+		} else {
+			k.overdue.Add(-1)
+		}
+	}()
+	select {
+	case <-over:
+	case <-ctx.Done():
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -56,6 +55,7 @@ type keyLog struct {
 	// These facts are yet to be written.
 	receipts  map[string]entry
 	deletions map[string]bool
+	marks     map[answerMark]bool
 
 	rolledBack atomic.Bool // a client has found letters lost since restore last looked; any goroutine may set this
 	rollback   rollbackState
@@ -64,21 +64,20 @@ type keyLog struct {
 func newKeyLog(log *slog.Logger) *keyLog {
 	m := &logMailbox{keys: newKeySet(), room: make(chan struct{}, 1), log: log, heads: map[mail.Stream]uint64{}}
 	m.former, m.letters = formerUses{}, newLetterList()
-	return &keyLog{logMailbox: m, receipts: map[string]entry{}, deletions: map[string]bool{}}
+	return &keyLog{logMailbox: m, receipts: map[string]entry{}, deletions: map[string]bool{}, marks: map[answerMark]bool{}}
 }
 
 // offer is the claim of a message that is saved and held.
 type offer struct{ entry }
 
-// pair is a sender and a recipient, whose offers are in order.
-type pair struct {
-	scope string
-	to    client.Identity
-}
-
-func (o *offer) pair() pair {
-	scope, _ := splitScope(o.Key)
-	return pair{scope, o.To}
+// withOrder returns the offer's claim.
+func (o *offer) withOrder(order uint64) entry {
+	claim := o.entry
+	if claim.Place != nil && claim.Place.first() == 1 {
+		claim.Place = new(*claim.Place)
+		claim.Place.Order = order
+	}
+	return claim
 }
 
 // verdict is what becomes of an offer.
@@ -122,11 +121,12 @@ func (l *keyLog) judge(offers []offer) []verdict {
 // which will be signed anew.
 func (l *keyLog) newClaims(offers []offer) (c contents) {
 	stopped := map[pair]bool{}
+	_, _, edition := l.keys.head()
 	for i, verdict := range l.judgeEach(offers) {
 		o := &offers[i]
 		stopped[o.pair()] = stopped[o.pair()] || verdict == taken
 		if verdict == undecided && !stopped[o.pair()] && len(c.Entries) < maxClaims {
-			c.Entries = append(c.Entries, o.entry)
+			c.Entries = append(c.Entries, o.withOrder(edition*maxClaims+uint64(len(c.Entries))+1))
 		}
 	}
 	return c
@@ -150,6 +150,10 @@ func (l *keyLog) facts() (c contents) {
 	})
 	if !l.isFull() || len(l.deletions) >= deletionBatch {
 		c.Spent = blocksOf(slices.Sorted(maps.Keys(l.deletions)))
+	}
+	maps.DeleteFunc(l.marks, func(m answerMark, _ bool) bool { return !l.keys.lacks(m) })
+	if !l.isFull() { // the spare writers' room is left to deletions
+		c.Marks = slices.Collect(maps.Keys(l.marks))
 	}
 	return c
 }

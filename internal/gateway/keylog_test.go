@@ -297,8 +297,8 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	entries := []formerEntry{{entry: entry{Key: "invoice-17"}}}
 	format0 := wire.Join([]byte{1, 1}, wire.Func(func(c *wire.Coder) { wire.List(c, &entries, 1) }))
 	for want, payload := range map[string][]byte{
-		"have format 0, and this build reads 1 to 4; to begin a new log, start it with a higher --key-log": format0,
-		"have format 5, and this build reads 1 to 4":                                                       {0, 5, 1},
+		"have format 0, and this build reads 1 to 5; to begin a new log, start it with a higher --key-log": format0,
+		"have format 6, and this build reads 1 to 5":                                                       {0, 6, 1},
 	} {
 		withUser(t, 1<<20, func(u *user) {
 			letter, _ := u.log.writers[0].post(u.ctx, payload)
@@ -314,7 +314,7 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 func TestIdentitiesThatShareALogAreJudgedApart(t *testing.T) {
 	l, other := newKeyLog(nil), scopeOf(bob)
 	offers := []offer{{entry{Key: "a", To: bob}}, {entry{Key: other + "a", To: bob}}, {entry{Key: other + "b", To: bob}}}
-	l.keys.merge(page{Kind: whole, contents: contents{[]entry{offers[1].entry}, blocksOf([]string{"a"})}}, [8]byte{})
+	l.keys.merge(page{Kind: whole, contents: contents{[]entry{offers[1].entry}, blocksOf([]string{"a"}), nil}}, [8]byte{})
 	if got := l.judge(offers); !slices.Equal(got, []verdict{taken, granted, undecided}) {
 		t.Errorf("the verdicts are %v", got)
 	}

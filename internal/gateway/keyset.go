@@ -13,14 +13,15 @@ import (
 // keySet is what the pages of a log say together. Their order does not matter, and none does harm twice.
 // It is safe for concurrent use.
 //
-// Receipts and spent keys are facts, and count whoever wrote them. Claims count only in the latest term that is whole.
+// Receipts, marks and spent keys are facts, and count whoever wrote them. Claims count only in the latest term that is whole.
 type keySet struct {
 	mu       sync.Mutex
 	claims   map[term]map[string]keptEntry // none has a receipt or is of a term before whole
 	receipts map[blockID][]keptEntry       // none is spent
 	keyOf    map[quorum.Hash]string        // of those receipts, by their IDs
 	spent    map[blockID]keptBlock
-	factSize int // of the receipts and the spent keys, in pages
+	marks    map[blockID][]keptMark // none is of a spent key
+	factSize int                    // of the facts, in pages
 
 	newest, whole term
 	edition       uint64          // the highest
@@ -46,6 +47,7 @@ func newKeySet() *keySet {
 	return &keySet{
 		claims: map[term]map[string]keptEntry{}, receipts: map[blockID][]keptEntry{}, spent: map[blockID]keptBlock{},
 		keyOf: map[quorum.Hash]string{}, opened: map[term]extent{}, changed: make(chan struct{}),
+		marks: map[blockID][]keptMark{},
 	}
 }
 
@@ -117,6 +119,9 @@ func (s *keySet) merge(p page, stream [8]byte) {
 	}
 	for _, b := range p.Spent {
 		s.addSpent(b, p.Edition)
+	}
+	for _, m := range p.Marks {
+		s.addMark(m, p.Edition)
 	}
 	for _, e := range p.Entries {
 		if e.Receipt != nil {
@@ -210,6 +215,7 @@ func (s *keySet) addSpent(b block, edition uint64) {
 	if len(s.receipts[b.ID]) == 0 {
 		delete(s.receipts, b.ID)
 	}
+	s.dropMarks(b)
 }
 
 // head returns the newest term, the newest that is whole, and the highest edition.
@@ -237,7 +243,7 @@ func (s *keySet) claimsUpTo(edition uint64) (c contents) {
 	return c
 }
 
-// factsUpTo returns the receipts and the spent keys that need a page up to some edition.
+// factsUpTo returns the facts that need a page up to some edition.
 func (s *keySet) factsUpTo(edition uint64) (c contents) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -251,6 +257,13 @@ func (s *keySet) factsUpTo(edition uint64) (c contents) {
 	for id, b := range s.spent {
 		if b.edition <= edition {
 			c.Spent = append(c.Spent, block{id, b.numbers})
+		}
+	}
+	for _, marks := range s.marks {
+		for _, m := range marks {
+			if m.edition <= edition {
+				c.Marks = append(c.Marks, m.answerMark)
+			}
 		}
 	}
 	return c

@@ -73,7 +73,7 @@ type logMailbox struct {
 	// unreadable is why the reading or writing that is under way has not ended, or nil. No reading begins meanwhile.
 	unreadable atomic.Pointer[error]
 
-	wasRead bool // some drain has been complete
+	wasRead atomic.Bool // some drain has been complete
 	letters letterList
 	heads   map[mail.Stream]uint64 // how far the keySet has each stream
 	missed  uint64                 // the reader's count, after its last drain
@@ -136,7 +136,7 @@ func (m *logMailbox) read(ctx context.Context) error {
 		gap, err := m.drain(ctx, &unmarked, func(page, [8]byte) {})
 		// A refounding may have lost letters, but not from the keySet. Only what another copy wrote can be missing.
 		_, refounded := errors.AsType[*client.RefoundedError](err)
-		if refounded && m.wasRead && maps.Equal(known, m.heads) {
+		if refounded && m.wasRead.Load() && maps.Equal(known, m.heads) {
 			err = nil
 		}
 		if errors.Is(err, client.ErrIncomplete) {
@@ -156,7 +156,7 @@ func (m *logMailbox) read(ctx context.Context) error {
 		}
 		if m.missed == before && !gap {
 			m.former.convert(unmarked, m.keys)
-			m.wasRead = true
+			m.wasRead.Store(true)
 			return nil
 		}
 	}

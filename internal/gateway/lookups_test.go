@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // callsAboutA are all the calls that can give the receipt of the key "a", and what each says once that is deleted.
@@ -146,12 +146,25 @@ func TestAGatewayThatCannotWriteItsLogIsNotReady(t *testing.T) {
 	})
 }
 
-// Only the journal has the delivery, as after a restart, and no node answers.
+// After the restart no node answers. A delivery that the log never had must not be told, since a copy could deny it.
 func TestAGatewayThatRestartsInAnOutageGivesItsReceipts(t *testing.T) {
-	g := open(t, offline(t))
-	g.expect(t, http.StatusAccepted, "POST", "hello")
-	g.end(delivered)
-	g.reread = func(context.Context) error { return problem{errLogUnread, http.StatusServiceUnavailable} }
-	status := g.call("GET", "http://localhost/v1/messages/a?wait=0", "").Code
-	knownbug.Expect(t, "HG117", "gives 503", knownbug.If(status != http.StatusOK, "the key gives %d", status))
+	for want, said := range map[int]contents{http.StatusOK: receiptOfA, http.StatusServiceUnavailable: claimOfA} {
+		config := offline(t)
+		g := open(t, config)
+		g.expect(t, http.StatusAccepted, "POST", "hello")
+		g.ended([]client.Outcome{receiptFor(config, g.client.Pending()[0])})
+		g.hear(said)
+		check(t, g.Close())
+		g = open(t, config)
+		g.reread = func(context.Context) error { return problem{errLogUnread, http.StatusServiceUnavailable} }
+		g.expect(t, want, "GET")
+		g.expect(t, want, "POST", "hello")
+	}
+}
+
+// receiptFor returns a message's outcome, with a receipt that no section has signed.
+func receiptFor(config Config, s *client.Sending) client.Outcome {
+	o := client.Outcome{Message: s.Message}
+	o.Delivery.Key, o.Delivery.Receipt.Message = new(chain.Key), s.Message.Position(config.Client.Network)
+	return o
 }

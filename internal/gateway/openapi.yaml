@@ -176,7 +176,7 @@ paths:
         "204": {description: None has come yet. Ask again.}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: The message is not delivered.}
-        "410": {$ref: "#/components/responses/Error", description: "The reply had over 64,000 bytes, and has been acknowledged."}
+        "410": {$ref: "#/components/responses/Error", description: "The reply has been acknowledged, and had over 64,000 bytes, or came to another copy of the gateway's state."}
         "503": {$ref: "#/components/responses/Error", description: "The key log cannot be read, or the mailbox not to its end, which can take 30 s to find."}
   /v1/messages/{key}/confirmation:
     parameters:
@@ -203,6 +203,7 @@ paths:
             Lanternet-Reason: {description: Says the same., schema: {type: string}}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or did not ask for one."}
+        "410": {$ref: "#/components/responses/Error", description: "It has been acknowledged, and came to another copy of the gateway's state."}
         "503": {$ref: "#/components/responses/Error", description: "The key log cannot be read, or the mailbox not to its end, which can take 30 s to find."}
   /v1/mail:
     get:

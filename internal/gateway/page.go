@@ -16,8 +16,9 @@ import (
 const (
 	// logFormat follows a zero byte at the start of each page. No page of format 1 starts with that byte.
 	// Format 2 lacks the places of claims. Up to format 3 a log has no spare writers, and an opening no Known.
-	firstMarked, firstWithKnown, logFormat = 2, 4, 4
-	// pageRoom is what a page has for entries and blocks. The rest of a letter is ample for its other fields.
+	// Up to format 4 a claim has no origin, and a page no marks of answers.
+	firstMarked, firstWithKnown, firstWithAnswers, logFormat = 2, 4, 5, 5
+	// pageRoom is what a page has for its contents. The rest of a letter is ample for its other fields.
 	pageRoom = client.MaxPlaintext - 64
 )
 
@@ -46,27 +47,44 @@ type entry struct {
 	Place   *place      // only in a claim
 }
 
+// pair is a sender and a recipient, whose messages are in order.
+type pair struct {
+	scope string
+	to    client.Identity
+}
+
+func (e *entry) pair() pair {
+	scope, _ := splitScope(e.Key)
+	return pair{scope, e.To}
+}
+
 // Code implements the canonical encoding.
 func (e *entry) Code(c *wire.Coder) {
 	c.String(&e.Key, math.MaxUint8)
 	c.Uint(&e.Salt)
 	c.Fixed(e.To[:])
 	e.Digest.Code(c)
-	const hasReceipt, hasPlace = 1, 2
+	const hasReceipt, hasPlace, hasOrigin = 1, 2, 3
 	var rest uint8
-	if e.Receipt != nil {
+	switch {
+	case e.Receipt != nil:
 		rest = hasReceipt
-	} else if e.Place != nil {
+	case e.Place != nil && e.Place.origin != (origin{}):
+		rest = hasOrigin
+	case e.Place != nil:
 		rest = hasPlace
 	}
-	wire.Small(c, &rest, hasPlace)
+	wire.Small(c, &rest, hasOrigin)
 	switch rest {
 	case hasReceipt:
 		e.Receipt = cmp.Or(e.Receipt, new(receipt))
 		e.Receipt.Code(c)
-	case hasPlace:
+	case hasPlace, hasOrigin:
 		e.Place = cmp.Or(e.Place, new(place))
 		e.Place.Code(c)
+	}
+	if rest == hasOrigin {
+		e.Place.origin.Code(c)
 	}
 }
 
@@ -107,7 +125,7 @@ func (e *extent) Code(c *wire.Coder) {
 type pageKind uint8
 
 const (
-	termless  pageKind = iota // it has only receipts and spent keys, which any copy may write
+	termless  pageKind = iota // it has only receipts, marks and spent keys, which any copy may write
 	opening                   // it opens a term, whose Stream is that of its own letter
 	restating                 // more of the claims with which the term begins are to come
 	whole                     // the term's pages so far have all claims that count
@@ -117,12 +135,15 @@ const (
 type contents struct {
 	Entries []entry
 	Spent   []block
+	Marks   []answerMark
 }
 
-func (c contents) isEmpty() bool { return len(c.Entries) == 0 && len(c.Spent) == 0 }
+func (c contents) isEmpty() bool { return len(c.Entries)+len(c.Spent)+len(c.Marks) == 0 }
 
 func (c contents) and(more contents) contents {
-	return contents{slices.Concat(c.Entries, more.Entries), slices.Concat(c.Spent, more.Spent)}
+	return contents{
+		slices.Concat(c.Entries, more.Entries), slices.Concat(c.Spent, more.Spent), slices.Concat(c.Marks, more.Marks),
+	}
 }
 
 // split returns the contents of one page or more, with the entries in order and the spent keys last.
@@ -130,6 +151,7 @@ func (c contents) split() (pages []contents) {
 	for first := true; first || !c.isEmpty(); first = false {
 		var next contents
 		room := pageRoom
+		next.Marks, c.Marks = cut(c.Marks, &room)
 		next.Entries, c.Entries = cut(c.Entries, &room)
 		if len(c.Entries) == 0 {
 			next.Spent, c.Spent = cut(c.Spent, &room)
@@ -190,6 +212,9 @@ func (p *page) in(format byte) wire.Value {
 		p.Code(c)
 		if p.Kind == opening && format >= firstWithKnown {
 			p.Known.Code(c)
+		}
+		if format >= firstWithAnswers {
+			wire.List(c, &p.Marks, mail.MaxPayload)
 		}
 	})
 }

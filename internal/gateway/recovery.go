@@ -20,23 +20,49 @@ import (
 // recoveryTime is how long the members have to show a receipt.
 const recoveryTime = 10 * time.Second
 
-// place is where a claim's message was signed. A file's has only the stream.
+// place is where a claim's message was signed. A file's has no Position.
 type place struct {
 	Stream   [8]byte     // its nonce
 	After    quorum.Hash // of the position before
 	Position mail.Position
+	origin
+}
+
+// origin is what a copy needs besides the place and the content to sign a letter again, and in its turn.
+// It is zero in most claims of plain messages, and in all that were first written before format 5.
+type origin struct {
+	First uint64 // the number of a file's first part
+	Sent  uint64 // the envelope's time, in milliseconds
+	Order uint64 // of a stream's first letter: above that of every claim that the log had before
 }
 
 // Code implements the canonical encoding.
+func (o *origin) Code(c *wire.Coder) {
+	c.Uint(&o.First)
+	c.Uint(&o.Sent)
+	c.Uint(&o.Order)
+}
+
+// Code implements the canonical encoding, but for the origin.
 func (p *place) Code(c *wire.Coder) {
 	c.Fixed(p.Stream[:])
 	p.After.Code(c)
 	p.Position.Code(c)
 }
 
-func placeOf(s *client.Sending) *place {
-	return &place{s.Message.Stream.Nonce, s.Message.After.Hash, s.Position}
+func placeOf(s *client.Sending, e *mail.Envelope) *place {
+	p := &place{s.Message.Stream.Nonce, s.Message.After.Hash, s.Position, origin{}}
+	if p.isFile() {
+		p.First = s.Message.Number()
+	}
+	if e != nil && !e.Sent.IsZero() {
+		p.Sent = uint64(e.Sent.UnixMilli())
+	}
+	return p
 }
+
+// first returns the number of the letter's first message, or zero for a file without an origin.
+func (p *place) first() uint64 { return cmp.Or(p.First, p.Position.Number) }
 
 func (p *place) isFile() bool { return p.Position.Number == 0 }
 

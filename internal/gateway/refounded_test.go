@@ -97,7 +97,8 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 			// A reading would wait for the lost letters, and the gateway could be stopped meanwhile.
 			fresh, _ := u.log.newReader()
 			began := time.Now()
-			u.log.reader, u.log.wasRead = refoundedReader{u.log.reader, began.Add(time.Hour)}, false
+			u.log.reader = refoundedReader{u.log.reader, began.Add(time.Hour)}
+			u.log.wasRead.Store(false)
 			u.log.newReader = func() (pageReader, error) { return refoundedReader{fresh, began.Add(time.Hour)}, nil }
 			for again := true; again && (u.log.rolledBack.Load() || !u.log.keys.upTo(lostEdition).isEmpty()); {
 				var err error

@@ -28,12 +28,17 @@ func openReplies(tx *boltfile.Tx) error {
 	return errors.Join(err, eachRecord(tx, awaitAnswers))
 }
 
-// keepReply saves a letter, if it is a reply that its section has proved.
-func (j *journal) keepReply(letter *client.Letter) error {
-	if letter.Answers == (quorum.Hash{}) || letter.Confirmation != nil || letter.Incomplete {
-		return nil
+// isReply reports whether a letter is a whole reply that its section has proved.
+func isReply(letter *client.Letter) bool {
+	if letter.Answers == (quorum.Hash{}) || letter.Confirmation != nil {
+		return false
 	}
-	if letter.Proof != client.BySection {
+	return !letter.Incomplete && letter.Proof == client.BySection
+}
+
+// keepReply saves a letter, if it is a reply.
+func (j *journal) keepReply(letter *client.Letter) error {
+	if !isReply(letter) {
 		return nil
 	}
 	event, err := json.Marshal(EventOf(letter, time.Now()))

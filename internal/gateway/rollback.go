@@ -118,6 +118,13 @@ func (s *keySet) markLost(found *keySet) {
 			}
 		}
 	}
+	for id, marks := range s.marks {
+		for i, m := range marks {
+			if at := indexOfMark(found.marks[id], m.answerMark); at < 0 || found.marks[id][at].edition < m.edition {
+				marks[i].edition = lostEdition
+			}
+		}
+	}
 	for id, b := range s.spent {
 		if other := found.spent[id]; other.edition < b.edition || !slices.Equal(other.numbers, b.numbers) {
 			s.spent[id] = keptBlock{b.numbers, lostEdition}
@@ -138,6 +145,11 @@ func (s *keySet) oldestNeeded() uint64 {
 	for _, receipts := range s.receipts {
 		for _, e := range receipts {
 			oldest = min(oldest, e.edition)
+		}
+	}
+	for _, marks := range s.marks {
+		for _, m := range marks {
+			oldest = min(oldest, m.edition)
 		}
 	}
 	for _, b := range s.spent {

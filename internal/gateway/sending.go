@@ -43,7 +43,7 @@ func (g *Gateway) send(ctx, patience context.Context, posted *record) (*record, 
 
 // prepare looks a message's key up. A new message is saved without a reading of the log, but not refused without one.
 func (g *Gateway) prepare(ctx context.Context, posted *record) attempt {
-	g.learnOfDeletions(ctx, posted.Key)
+	g.learnOfCopies(ctx, posted.Key)
 	r, err := g.current(posted.Key)
 	if !isUnused(r, err) || g.keyLog.isFull() {
 		r, err = g.lookUp(ctx, posted.Key)

@@ -153,13 +153,16 @@ func (j *journal) endSorting(dropped []stray) error {
 	})
 }
 
-// keepAnswer saves a letter that is an answer, and sorts the strays if that is due.
+// keepAnswer saves a letter that is an answer, has the log mark that, and sorts the strays if that is due.
 func (g *Gateway) keepAnswer(ctx context.Context, letter *client.Letter) error {
 	if letter.Answers == (quorum.Hash{}) {
 		return nil
 	}
 	if err := errors.Join(g.journal.keepConfirmation(letter.Confirmation), g.journal.keepReply(letter)); err != nil {
 		return err
+	}
+	if a, isAnswer := answerIn(letter, g.scope); isAnswer {
+		g.noteAnswer(a)
 	}
 	if count, err := g.journal.unsorted(); err != nil || count < sortEvery {
 		return err
@@ -196,12 +199,13 @@ func (g *Gateway) sortStrays(ctx context.Context) (dropped []stray, err error) {
 	for _, s := range strays {
 		count := open[s.from.Address()]
 		e, receipted := g.keyLog.keys.withReceipt(s.answers)
-		scope, _ := splitScope(e.Key)
+		scope, key := splitScope(e.Key)
 		own := receipted && scope == g.scope && e.To == s.from
 		if own {
 			if err := g.journal.adopt(&e); err != nil {
 				return nil, err
 			}
+			g.reconciler.add(key)
 		}
 		switch {
 		case own, signed[s.answers]: // its record may be pending

@@ -1,17 +1,23 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/mail"
 )
 
-// A claim grants its key to one signed message, which only a lost disk may have had. The claim has that message's
-// place and salt, and a repeated post has its content. So any copy can sign the same message again, as if it had been
-// restored from a backup of that disk. A claim lacks the time that an envelope has, so this is only for plain messages.
+// A claim grants its key to one signed letter, which only a lost disk may have had. The claim has that letter's place,
+// salt and time, and a repeated post has its content. So any copy can sign the same letter again, as if it had been
+// restored from a backup of that disk.
 
 // takeOver sends an attempt's message if its key is unknown, and updates the attempt. After a failure the key stays
 // unknown.
@@ -20,44 +26,88 @@ func (g *Gateway) takeOver(ctx context.Context, a *attempt) {
 		return
 	}
 	claim, stage := g.inLog(a.posted.Key)
-	if stage != claimed || a.posted.Envelope != nil || !g.isNext(&claim) {
+	if stage != claimed || claim.Place == nil || claim.Place.first() == 0 {
 		return
 	}
-	at := claim.Place
-	original := client.Original{
-		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash,
-		After: mail.Position{Number: at.Position.Number - 1, Hash: at.After},
+	if earlier, found := g.firstBefore(&claim); found {
+		const text = "outcome unknown: another copy of the gateway has or had the message on its way, behind that of " +
+			"the key %s; post that again first, or delete it"
+		a.known.Reason = fmt.Sprintf(text, earlier)
+		return
 	}
-	sending, cancel := context.WithTimeout(ctx, recoveryTime)
-	defer cancel()
-	delivery, err := original.Repeat(sending, g.client, a.posted.Content)
+	delivery, err := repeat(ctx, g.client, &claim, a.posted, g.bodies())
 	if err != nil {
 		g.log.Warn("a message that another copy had claimed has no receipt", "key", a.posted.Key, "reason", err)
 		return
 	}
-	covered := coveredBy(&delivery, []entry{claim})
-	a.err = g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.receipts = append(c.receipts, covered...) }))
+	claim.Receipt, claim.Place = receiptOf(&delivery, delivery.Receipt.Message), nil
+	a.err = g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.receipts = append(c.receipts, claim) }))
 	if a.err == nil {
 		a.known, a.err = g.current(a.posted.Key)
 	}
 }
 
-// isNext reports whether a claim names its message, and no other claim's message can be due before that.
-// A client begins a stream only once its earlier ones to that recipient have ended.
-func (g *Gateway) isNext(claim *entry) bool {
+var errNoOrigin = errors.New("its claim is from an earlier release, and lacks the envelope's time")
+
+// repeat sends a claim's letter, whose content and envelope a record has. It ends after recoveryTime without progress.
+func repeat(ctx context.Context, c *client.Client, claim *entry, r *record, large bodies) (client.Delivery, error) {
+	ctx, cancel := patience.WithTimeout(ctx, recoveryTime)
+	defer cancel()
 	at := claim.Place
-	if at == nil || at.isFile() {
-		return false
+	original := client.Original{
+		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash,
+		After: mail.Position{Number: at.first() - 1, Hash: at.After},
 	}
-	return !slices.ContainsFunc(g.keyLog.keys.claimsUpTo(math.MaxUint64).Entries, func(other entry) bool {
-		scope, key := splitScope(other.Key)
-		if scope != g.scope || other.To != claim.To {
-			return false
+	switch {
+	case r.Digest != claim.Digest:
+		return client.Delivery{}, errKeyInUse
+	case r.Envelope == nil:
+		return original.Repeat(ctx, c, r.Content)
+	case at.Sent == 0:
+		return client.Delivery{}, errNoOrigin
+	}
+	envelope := *r.Envelope
+	envelope.Sent = time.UnixMilli(int64(at.Sent))
+	if r.Body == "" {
+		return original.RepeatPost(ctx, c, envelope, bytes.NewReader(r.Content))
+	}
+	body, err := large.open(r)
+	if err != nil {
+		return client.Delivery{}, err
+	}
+	defer body.Close()
+	return original.RepeatPost(ctx, c, envelope, body)
+}
+
+// firstBefore returns the key of the earliest claim whose message may be due before that of a claim with a place.
+// A client begins a stream only once its earlier ones to that recipient have ended. So streams go in the order of their
+// first claims, and one that has begun goes before those that have not.
+func (g *Gateway) firstBefore(claim *entry) (key string, found bool) {
+	type rival struct {
+		*place
+		key string
+	}
+	var rivals []rival
+	orders := map[[8]byte]uint64{} // by stream
+	for _, e := range g.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
+		if e.pair() == claim.pair() {
+			_, key := splitScope(e.Key)
+			r := rival{cmp.Or(e.Place, new(place)), key}
+			rivals, orders[r.Stream] = append(rivals, r), max(orders[r.Stream], r.Order)
 		}
-		if other.Place != nil && other.Place.Stream == at.Stream {
-			return !other.Place.isFile() && other.Place.Position.Number < at.Position.Number
+	}
+	at := claim.Place
+	rivals = slices.DeleteFunc(rivals, func(r rival) bool {
+		if r.Stream == at.Stream {
+			return r.first() == 0 || r.first() >= at.first()
 		}
-		_, own := g.salts.Load(key)
-		return at.Position.Number == 1 && !own
+		_, own := g.salts.Load(r.key)
+		return at.first() > 1 || own || orders[r.Stream] > at.Order
 	})
+	if len(rivals) == 0 {
+		return "", false
+	}
+	return slices.MinFunc(rivals, func(a, b rival) int {
+		return cmp.Or(cmp.Compare(orders[a.Stream], orders[b.Stream]), cmp.Compare(a.first(), b.first()))
+	}).key, true
 }

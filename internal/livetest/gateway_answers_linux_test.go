@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/gateway"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -167,6 +166,10 @@ func gatewayKnowsOfRepliesThatItsLostStateHad(l *live) {
 		g.start()
 		status, _ = g.ask("GET", "/v1/messages/a/reply?wait=0", "", "")
 	}
-	denied := knownbug.If(status != http.StatusOK && status != http.StatusGone, "the reply gives %d", status)
-	knownbug.Expect(l, "WA54", "gives 204", denied)
+	if status != http.StatusOK && status != http.StatusGone {
+		l.Errorf("the reply gives %d", status)
+	}
+	if status, _ = g.ask("GET", "/v1/messages/a/confirmation?wait=0", "", ""); status == http.StatusNoContent {
+		l.Error("the confirmation gives 204")
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/node"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // backlog is a batch to one recipient, of which the mailbox takes only a part. So its reader decides when receipts come.
@@ -25,10 +25,14 @@ type backlog struct {
 	*gatewayProcess
 	reader     *client.Client
 	keys, read []string
+	envelope   map[string]any
 }
 
-func (g *gatewayProcess) postBacklog(name string) *backlog {
+func (g *gatewayProcess) postBacklog(name string) *backlog { return g.postBacklogWith(name, nil) }
+
+func (g *gatewayProcess) postBacklogWith(name string, envelope map[string]any) *backlog {
 	b := &backlog{gatewayProcess: g, reader: g.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})}
+	b.envelope = envelope
 	for i := range 80 {
 		b.keys = append(b.keys, fmt.Sprint(name, "-", i))
 	}
@@ -44,6 +48,7 @@ func (b *backlog) batch() []byte {
 	var batch []map[string]any
 	for _, key := range b.keys {
 		batch = append(batch, map[string]any{"key": key, "to": b.reader.Identity(), "text": fmt.Sprintf("%-60000s", key)})
+		maps.Copy(batch[len(batch)-1], b.envelope)
 	}
 	body, _ := json.Marshal(batch)
 	return body
@@ -160,17 +165,57 @@ func gatewayStampsItsReceiptsAsItStops(l *live) {
 	}
 }
 
-// The last key of a backlog is in the log, and its message is only on the disk that is lost.
+// A backlog with envelopes is in the log, and its messages are only on the disk that is lost.
 func gatewaySendsWhatALostCopyHadClaimed(l *live) {
 	l.name("me", "00")
 	g := l.gateway()
-	b := g.postBacklog("n")
+	b := g.postBacklogWith("n", map[string]any{"type": "text/plain", "deadline": "2100-01-01T00:00:00.123456+02:00"})
 	g.kill()
 	l.check(os.RemoveAll(l.stateOf("me", "gateway")))
 	g.start()
-	key := b.keys[len(b.keys)-1]
-	answer := g.post(key, b.reader.Identity(), fmt.Sprintf("%-60000s", key), 30)
-	knownbug.Expect(l, "GS3", "unknown", knownbug.If(answer.State != "pending", "the key is %s", answer.State))
+	last := *b
+	last.keys = b.keys[len(b.keys)-1:]
+	l.contains(string(g.fetch(http.StatusOK, "POST", "/v1/batches", "", last.batch())), `"status":410`) // out of order
+	read := make(chan error, 1)
+	go func() { read <- b.readAll() }() // the backlog is larger than the mailbox
+	for end := time.Now().Add(time.Minute); !b.isDelivered(last.keys[0]) && time.Now().Before(end); {
+		g.fetch(http.StatusOK, "POST", "/v1/batches", "", b.batch())
+	}
+	b.hasArrivedOnce(read)
+}
+
+// The state is lost while the file's last parts wait for room, which earlier messages take.
+func gatewaySendsALostFileThatIsPostedAgain(l *live) {
+	const earlier = 12
+	l.name("me", "00")
+	g, reader := l.gateway(), l.open(client.Config{Secret: secretIn("11"), Reader: client.Sole})
+	content, post := bytes.Repeat([]byte("0123456789"), 95_000), fmt.Sprint("/v1/messages?name=a&to=", reader.Identity())
+	for _, key := range numbers(earlier) {
+		g.fetch(http.StatusOK, "POST", post, key, content[:60_000])
+	}
+	g.fetch(http.StatusAccepted, "POST", post+"&wait=0", "file", content)
+	for messages := 0; messages < earlier+2; time.Sleep(10 * time.Millisecond) {
+		box, err := reader.Mailbox(l.ctx)
+		l.check(err)
+		messages = int(box.Unread[0].Messages)
+	}
+	g.kill()
+	l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+	var read [][]byte
+	drain := func() {
+		for letter, err := range reader.Drain(l.ctx) {
+			l.check(errors.Join(err, reader.Ack(letter), reader.Flush(l.ctx)))
+			read = append(read, letter.Payload)
+		}
+	}
+	drain()
+	g.start()
+	g.fetch(http.StatusGone, "GET", "/v1/messages/file", "", nil)
+	g.fetch(http.StatusUnprocessableEntity, "POST", post, "file", content[1:])
+	g.fetch(http.StatusOK, "POST", post, "file", content)
+	if drain(); len(read) != earlier+1 || !bytes.Equal(read[earlier], content) {
+		l.Errorf("the recipient has read %.20q", read)
+	}
 }
 
 func (b *backlog) isDelivered(key string) bool {
@@ -189,6 +234,20 @@ func (b *backlog) readAll() error {
 		}
 	}
 	return b.reader.Flush(b.ctx)
+}
+
+// hasArrivedOnce checks the outcome of readAll.
+func (b *backlog) hasArrivedOnce(read <-chan error) {
+	for _, key := range b.keys {
+		b.answers(http.StatusOK, http.MethodGet, key, b.reader.Identity())
+	}
+	b.check(<-read)
+	if !slices.Equal(b.read, b.keys) {
+		b.Fatalf("the recipient has read %q", b.read)
+	}
+	for letter, err := range b.reader.Drain(b.ctx) {
+		b.Fatalf("the recipient also has %.20q: %v", letter.Payload, err)
+	}
 }
 
 // One backlog is posted again key by key, and another as a batch.
@@ -213,13 +272,7 @@ func gatewaySendsALostBacklogThatIsPostedAgain(l *live) {
 			}
 			g.answers(http.StatusOK, http.MethodGet, key, b.reader.Identity())
 		}
-		l.check(<-read)
-		if !slices.Equal(b.read, b.keys) {
-			l.Fatalf("%s: the recipient has read %q", way, b.read)
-		}
-		for letter, err := range b.reader.Drain(l.ctx) {
-			l.Fatalf("%s: the recipient also has %.20q: %v", way, letter.Payload, err)
-		}
+		b.hasArrivedOnce(read)
 	}
 }
 

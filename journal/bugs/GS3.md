@@ -1,6 +1,6 @@
 # GS3. A key that a lost gateway had claimed cannot always be sent
 
-State: open.
+State: fixed.
 
 **Found by.** The sweep of backups for [LO6](LO6.md). The manual admitted it.
 
@@ -8,16 +8,21 @@ State: open.
 
 **Cause.** A key's claim grants one signed message, which only the lost disk had. No copy can know that it will never arrive, so none may sign another.
 
-**Fix.** In part. A claim has its message's place and salt, and encryption is deterministic. So a copy that is given the content signs the very same message, checks its ID against the claim, and sends it as a backup would (`Original.Repeat`). A backlog of plain messages that is posted again in order now arrives, once and in order.
+**Fix.** A claim has its message's place and salt, and encryption is deterministic. So a copy that is given the content signs the very same message, and sends it as a backup would (`Original.Repeat`). That first served only plain messages.
+In [format 5](../gateway-keys.md#format-5) a claim also has its envelope's time, a file's first number, and, if it begins a stream, its order. So any backlog that is posted again in order arrives, once and in order. A file goes on behind the last part that has a receipt.
 
-These keys still get 410:
+A gateway's first posts wait up to 5 s for the log. Before, a batch that came earlier got `unknown` for its claimed keys, and its new keys overtook them. That can still happen if the log takes longer.
+
+These keys still get 410, which says that the gateway can get no receipt:
 
 | Key | Why |
 |---|---|
-| A file, or a message with an envelope | The claim lacks the envelope's time, and a file's place. Adding them changes the log's format. |
-| One behind a claim that is not posted again, or cannot be sent | A stream has no gaps. A new signature elsewhere would arrive twice if the lost disk returned. |
-| A stream's first, while another lost stream to that recipient has claims | The log does not say which stream is the earlier, and their copy may be running. |
+| One behind a claim that is neither posted again nor deleted, which `reason` names | Sending it would break the promised order. |
+| One behind a message of its stream that was never sent | A stream has no gaps. A new signature elsewhere would arrive twice if the lost disk returned. |
+| A file or a message with an envelope that a release up to 252d2197 claimed | Its claim lacks the time. |
 
-**Cost.** Such messages go one at a time. A POST of an unknown key can take 10 s longer, whatever its `wait`. A batch that comes before the log has been read still gets `unknown` for claimed keys, so its new keys overtake them.
+**Cost.** A claim with an envelope grows by 8 bytes, and a stream's first by about 5. Such messages go one at a time, and a file 16 parts at a time. A POST of an unknown key lasts until its receipt, or 10 s without progress, whatever its `wait`.
+On four nodes of one machine, with three cores and disks in memory, posting a lost file of 20 MiB again took 1.5 and 1.8 s. One of 30 MiB took 1.5 s, when 403 of its 984 parts had arrived before.
 
-**Test.** `TestApplications/a_gateway_sends_a_lost_backlog_that_is_posted_again` must pass. `TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed` posts only the last key, and is expected to fail.
+**Test.** `TestApplications/a_gateway_sends_a_lost_backlog_that_is_posted_again`, `…a_lost_file_that_is_posted_again` and `…what_a_lost_copy_had_claimed`. `TestLostClaimsAreNextInTheOrderInWhichTheyWereMade`, `TestTheFirstPostWaitsForTheLog`.
+The third of those once posted only a backlog's last key, and demanded that it be sent. It now demands 410 for that, and then the whole backlog, with envelopes.

@@ -1,6 +1,6 @@
 # HG117. A gateway that restarts during an outage gives none of its receipts until that ends
 
-State: open.
+State: fixed.
 
 **Found by.** An independent test of the fix of [WA56](WA56.md), on real processes. 626e01b6 waits too.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** A delivery is told only once the key log has it, and the journal does not record that the log has.
 
-**Fix.** None has been tried. The journal's records would need that mark, in a new format.
+**Fix.** Format 8 of the journal notes the keys whose receipts the log has had. A gateway that has not read its log waits 5 s for that, and then gives those receipts, as a running one does ([WA56](WA56.md)).
+No caller waits for the note. So a key whose 200 came just before a kill can lack it, as do those of an earlier format until the log has been read once. They wait for the log, as before.
 
-**Test.** `TestAGatewayThatRestartsInAnOutageGivesItsReceipts`.
+**Test.** `TestAGatewayThatRestartsInAnOutageGivesItsReceipts`. It once demanded a 200 for a delivery that the log had never had, which a copy could deny. It now demands 503 for that, and 200 if the log has had it.
+
+**Cost.** At most ten more commits a second, and a small record for each key.

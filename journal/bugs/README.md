@@ -10,8 +10,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [GS3](GS3.md): If a gateway's disk is lost with unsent messages that are claimed in its key log and in no backup, only plain messages that are posted again in order arrive. The keys of the others, and of those behind them, get 410. (`TestApplications/a_gateway_sends_what_a_lost_copy_had_claimed`)
-- [WA54](WA54.md): If a reply or a confirmation was acknowledged after a gateway's last backup, the restored gateway answers 204 for it. Its program has had that answer. (`TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`)
 
 ## Limits that can lose mail or answer wrongly
 
@@ -54,7 +52,6 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [HG123](HG123.md): After a whole section is restored, a TypeScript client with hundreds of recipients can stop sending until it is opened again. (no test)
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
-- [HG117](HG117.md): A gateway that restarts while its key log cannot be read gives no receipt until it can. Nothing is lost. No fix has been tried. (`TestAGatewayThatRestartsInAnOutageGivesItsReceipts`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
 
 ## A node stays down or out

@@ -1,10 +1,14 @@
 package clientcore
 
-// RestoreOne resumes a stream as Restore would, if an unranked message were the only one in it without a receipt.
-func (m *Machine) RestoreOne(id *Identity, signed Signed) *Stream {
-	s := m.OpenStream(id, signed.Message.Stream, nil)
-	s.delivered, s.accepted, s.unranked = signed.Message.After, signed.Message.After.Number, true
-	s.push(signed, nil)
+// RestoreSigned resumes a stream as Restore would, if some messages were all that it had without receipts.
+// The first is unranked.
+func (m *Machine) RestoreSigned(id *Identity, messages []Signed) *Stream {
+	first := &messages[0].Message
+	s := m.OpenStream(id, first.Stream, nil)
+	s.delivered, s.accepted, s.unranked = first.After, first.After.Number, true
+	for _, signed := range messages {
+		s.push(signed, nil)
+	}
 	s.follow()
 	m.sender.changed(s)
 	return s
