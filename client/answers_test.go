@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -63,5 +66,68 @@ func TestRepliesThatFollowNoUnreadMailAreAcknowledged(t *testing.T) {
 		w.ack(c, second)
 		w.holds(0)
 		w.hasMissed(c, 1)
+	})
+}
+
+// countServed counts the messages that the members of bob's section serve.
+func (w *world) countServed() *atomic.Int64 {
+	served, members := new(atomic.Int64), w.members(bob())
+	w.do(func() {
+		for _, m := range members {
+			m.conduct = altering(func(e call.Mail) call.Event {
+				for _, run := range e.Runs {
+					served.Add(int64(len(run.Messages)))
+				}
+				return e
+			})
+		}
+	})
+	return served
+}
+
+// Nobody acknowledges these answers, so each wait finds all the earlier ones in the mailbox.
+func TestAWaitReadsNoAnswerAgain(t *testing.T) {
+	type wait func(*client.Client, context.Context, client.Identity, quorum.Hash) (client.Letter, error)
+	for name, wait := range map[string]wait{"await": (*client.Client).AwaitReply, "find": (*client.Client).FindReply} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const answers = 20
+				sender, c, served := w.post(), w.open(client.Config{Secret: bob()}), w.countServed()
+				for id := byte(1); id <= answers; id++ {
+					w.answer(sender, id, []byte{id})
+					reply, err := wait(c, w.within(time.Minute), sender.Identity(), quorum.Hash{id})
+					if w.must(err); reply.Payload[0] != id {
+						w.Fatalf("reply %d is %v", id, reply.Payload)
+					}
+				}
+				if served.Load() > 2*answers {
+					w.Errorf("%d answers are served %d times", answers, served.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestAnAnswerThatWasPassedAndForgottenIsReadAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender, c := w.post(), w.open(client.Config{Secret: bob()})
+		w.answer(sender, 1, []byte("small"))
+		w.answer(sender, 2, noise(4<<20))
+		for _, id := range []quorum.Hash{{2}, {1}} {
+			_, err := c.FindReply(w.within(time.Hour), sender.Identity(), id)
+			w.must(err)
+		}
+	})
+}
+
+func TestAReplyBehindMailThatHasGoneSinceTheLastWaitIsAcknowledged(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender, c := w.post("spam"), w.open(client.Config{Secret: bob()})
+		w.answer(sender, 1, []byte("first"))
+		w.awaited(c, 1)
+		w.discardAll()
+		w.answer(sender, 2, []byte("second"))
+		w.ack(c, w.awaited(c, 2))
+		w.holds(0)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -12,14 +13,14 @@ import (
 var ErrNoAnswer = errors.New("no answer has come")
 
 // FindReply is AwaitReply for a reply that has come already. If the client has not kept it, that takes a drain of the
-// whole mailbox, which acknowledges nothing, and fails as Drain does.
+// mailbox, which acknowledges nothing, and fails as Drain does.
 func (c *Client) FindReply(ctx context.Context, from Identity, id quorum.Hash) (Letter, error) {
-	return c.answers.takeAnswer(ctx, question{from, id, false}, c.answers.findAnswer)
+	return c.answers().take(ctx, replyTo(from, id), (*answers).find)
 }
 
 // FindConfirmation is FindReply for a confirmation.
 func (c *Client) FindConfirmation(ctx context.Context, from Identity, id quorum.Hash) (*mail.Confirmation, error) {
-	letter, err := c.answers.takeAnswer(ctx, question{from, id, true}, c.answers.findAnswer)
+	letter, err := c.answers().take(ctx, confirmationOf(from, id), (*answers).find)
 	return letter.Confirmation, err
 }
 
@@ -30,23 +31,20 @@ type searches struct {
 	ended uint64        // the last that was complete; the turn guards it
 }
 
-func (a *answers) findAnswer(ctx context.Context, q question) (Letter, error) {
+func (a *answers) find(ctx context.Context, key clientcore.AnswerKey) (Letter, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if letter, ok := a.letters[q]; ok {
+	if letter, kept := a.kept.Get(key); kept {
 		return letter, nil
 	}
-	if a.searches == nil {
-		a.searches = &searches{turn: make(chan struct{}, 1)}
-	}
-	w, begun := a.join(q), a.searches.begun
-	defer a.leave(q)
+	w, begun := a.join(key), a.searches.begun
+	defer a.leave(key)
 	a.mu.Unlock()
 	err := a.searchAfter(ctx, begun)
 	a.mu.Lock()
 	switch {
-	case w.letter.yieldedBy != nil:
-		return w.letter, nil
+	case w.letter != nil:
+		return *w.letter, nil
 	case err != nil:
 		return Letter{}, err
 	}
@@ -55,7 +53,7 @@ func (a *answers) findAnswer(ctx context.Context, q question) (Letter, error) {
 
 // searchAfter returns once a search is complete that is not among the first so many.
 func (a *answers) searchAfter(ctx context.Context, count uint64) error {
-	s := a.searches
+	s := &a.searches
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
@@ -71,7 +69,7 @@ func (a *answers) searchAfter(ctx context.Context, count uint64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(a.c.ctx, func() { cancel(context.Cause(a.c.ctx)) })()
-	err := a.lookOn(ctx, true)
+	err := a.searcher.read(ctx, a, true)
 	if err == nil {
 		s.ended = s.begun
 	}

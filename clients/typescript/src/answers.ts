@@ -1,5 +1,6 @@
 import type { Mail } from "./inbox.js";
 import { Deadline } from "./patience.js";
+import { Queue } from "./store.js";
 import type { Hex } from "./wire.js";
 
 /** The bytes of the latest answers that a client keeps, and what each counts besides its data. */
@@ -8,6 +9,36 @@ const overhead = 1 << 10;
 
 /** Bounds what a look knows of the answers that it has passed, and that are kept no longer. At that, any may be. */
 const maxForgotten = 1 << 16;
+
+/** How many letters an onlooker may read, however empty its mailbox was at first. */
+const leastLetters = 256;
+
+/** Reads the mailbox, and acknowledges nothing. Each reading goes on from the last. */
+export interface Onlooker {
+  read(signal: AbortSignal): AsyncIterable<Mail>;
+  close(): Promise<void>;
+}
+
+/**
+ * An onlooker has a cursor for each stream that it has ever met. To replace it once it has read as much again as at
+ * first keeps both that state and the rereading in proportion.
+ */
+class Lookout {
+  /** The answers that it may have passed, and that are kept no longer. */
+  readonly forgotten = new Set<string>();
+  passed = 0;
+  most?: number;
+
+  constructor(readonly onlooker: Onlooker) {}
+
+  misses(asked: string): boolean {
+    return this.forgotten.has(asked) || this.forgotten.size === maxForgotten;
+  }
+
+  get worn(): boolean {
+    return this.passed > (this.most ?? Infinity);
+  }
+}
 
 /** Says which answer is wanted. */
 export const question = (from: Hex, id: Hex, confirmation: boolean): string => `${from}/${id.toLowerCase()}/${confirmation}`;
@@ -23,9 +54,17 @@ export class Answers {
   private bytes = 0;
   private readonly waiters = new Map<string, Set<Waiter>>();
   /** The onlooker's reading, while anyone waits. */
-  private look?: { reading: Deadline; forgotten: Set<string> };
+  private reading?: Deadline;
+  private lookout?: Lookout;
+  /** Its readings take turns. */
+  private readonly turns = new Queue();
 
-  constructor(private readonly lookOn: (signal: AbortSignal) => AsyncIterable<Mail>) {}
+  constructor(private readonly newOnlooker: () => Onlooker) {}
+
+  /** Is for when the client is closed. */
+  close(): Promise<void> {
+    return this.turns.run(async () => this.lookout?.onlooker.close());
+  }
 
   /** Takes a letter, if it is an answer. */
   add(letter: Mail): void {
@@ -39,7 +78,7 @@ export class Answers {
       if (this.bytes <= maxAnswers || oldest === asked) break;
       this.letters.delete(oldest);
       this.bytes -= envelope!.size + overhead;
-      if (this.look && this.look.forgotten.size < maxForgotten) this.look.forgotten.add(oldest);
+      if (this.lookout && this.lookout.forgotten.size < maxForgotten) this.lookout.forgotten.add(oldest);
     }
   }
 
@@ -58,25 +97,33 @@ export class Answers {
       waiting.end();
       waiters.delete(waiter!);
       if (waiters.size === 0) this.waiters.delete(asked);
-      if (this.waiters.size === 0) this.look?.reading.end();
+      if (this.waiters.size === 0) this.reading?.end();
     }
   }
 
   private keepLooking(asked: string): void {
-    const { look } = this;
-    if (look && (look.forgotten.has(asked) || look.forgotten.size === maxForgotten)) look.reading.end();
-    if (!look || look.reading.signal.aborted) {
-      this.look = { reading: new Deadline(Infinity), forgotten: new Set() };
-      void this.read(this.look.reading);
-    }
+    if (this.lookout?.misses(asked)) this.reading?.end();
+    if (this.reading?.signal.aborted === false) return;
+    const reading = (this.reading = new Deadline(Infinity));
+    void this.turns.run(() => this.read(reading));
   }
 
   private async read(reading: Deadline): Promise<void> {
+    if (reading.signal.aborted) return;
+    const old = this.lookout;
+    const anew = !old || old.worn || [...this.waiters.keys()].some((asked) => old.misses(asked));
+    const lookout = (this.lookout = anew ? new Lookout(this.newOnlooker()) : old);
     try {
-      for await (const letter of this.lookOn(reading.signal)) this.add(letter);
+      if (anew) await old?.onlooker.close();
+      for await (const letter of lookout.onlooker.read(reading.signal)) {
+        lookout.passed++;
+        this.add(letter);
+      }
+      lookout.most ??= 2 * lookout.passed + leastLetters;
     } catch (error) {
-      if (!reading.signal.aborted) for (const waiters of this.waiters.values())
-        for (const { reject } of waiters) reject(error);
+      lookout.most = -1; // it may have lost a letter
+      if (reading.signal.aborted) return;
+      for (const waiters of this.waiters.values()) for (const { reject } of waiters) reject(error);
     }
     reading.end();
   }

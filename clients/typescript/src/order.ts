@@ -306,12 +306,17 @@ export class Order {
     return passing;
   }
 
+  /** Where the stretches of mail end that have been handed out, but for some that are acknowledged. */
+  get ends(): Place[] {
+    return [...this.senders.values()].flatMap(({ stretches }) => stretches);
+  }
+
   /** Notes that a drain begins, and returns how far the streams that it has met are verified. */
   age(): Place[] {
     this.watch = { since: Date.now(), fed: new Set() };
     for (const parked of this.byRank()) parked.due = parked.top;
     const parked = this.byRank().map(({ stream, to }) => ({ stream, position: to }));
-    return [...[...this.senders.values()].flatMap(({ stretches }) => stretches), ...parked, ...this.screen.places];
+    return [...this.ends, ...parked, ...this.screen.places];
   }
 
   /**

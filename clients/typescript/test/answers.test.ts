@@ -10,9 +10,13 @@ const answer = (id: string, size: number): Mail =>
 
 test("an answer that a large one has pushed out is looked for again at once", async () => {
   const mailbox = [answer("price", 2), answer("catalogue", 9 << 20)];
-  const answers = new Answers(async function* (signal) {
-    yield* mailbox;
-    if (!signal.aborted) await once(signal, "abort");
+  const answers = new Answers(() => {
+    const unread = [...mailbox];
+    async function* read(signal: AbortSignal) {
+      yield* unread.splice(0);
+      if (!signal.aborted) await once(signal, "abort");
+    }
+    return { read, close: async () => {} };
   });
   const closed = new AbortController();
   const slow = answers.wait(question("bob", "slow", false), closed.signal);

@@ -179,6 +179,17 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     assert.equal((await asker.awaitReply(bob.toString(), id)).envelope?.answers, id.toLowerCase());
   });
 
+  test("a wait opens no earlier answer again", async (t) => {
+    const [alice, bob] = [await open(t, identityIn("0")), await open(t, identityIn("1"))];
+    const opened = t.mock.method(alice.identity, "open");
+    for (let count = 1; count <= 12; count++) {
+      const answers = String(count).padStart(64, "0");
+      await bob.post(alice.identity.toString(), `${count}`, { answers });
+      assert.equal(new TextDecoder().decode((await alice.awaitReply(bob.identity.toString(), answers)).data), `${count}`);
+    }
+    assert.ok(opened.mock.callCount() <= 24, `12 answers are opened ${opened.mock.callCount()} times`);
+  });
+
   test("a recipient blocks a sender, and discards mail that it has not read", async (t) => {
     const [pest, stranger, friend, bob] = [identityIn("0"), identityIn("0"), identityIn("0"), identityIn("1")];
     for (const from of [pest, stranger, friend]) await (await open(t, from)).send(bob.toString(), from === friend ? "hello" : "spam");

@@ -20,6 +20,22 @@ func (m *Machine) NeverHad(id *Identity, stream mail.Stream, after, to uint64) u
 	return count
 }
 
+// skipsBefore returns the Skips of a stream's next letter. An onlooker's tell whoever acknowledges that letter what has
+// left the mailbox, which may include letters that the onlooker has yielded.
+func (in *inbox) skipsBefore(stream mail.Stream, acked uint64) []Skip {
+	skips := in.cursors[stream].skips
+	if in.identity.Acking != AsNobody || acked == 0 {
+		return skips
+	}
+	gone := []Skip{{0, acked}}
+	for _, skip := range skips {
+		if skip.to > acked {
+			gone = append(gone, Skip{max(skip.after, acked), skip.to})
+		}
+	}
+	return gone
+}
+
 // savedSkip is a skip that its stream's cursor has passed for good.
 type savedSkip struct {
 	stream mail.Stream
