@@ -139,6 +139,10 @@ func (m *logMailbox) read(ctx context.Context) error {
 		if refounded && m.wasRead.Load() && maps.Equal(known, m.heads) {
 			err = nil
 		}
+		// No wait brings back what a restore has lost of a log, and its writers put that back themselves.
+		if _, restored := errors.AsType[*client.RestoredError](err); restored {
+			err = nil
+		}
 		if errors.Is(err, client.ErrIncomplete) {
 			m.log.Warn(errLogUnread.Error(), "reason", err)
 			m.unreadable.Store(new(fmt.Errorf("%w: %w", errLogUnread, err)))

@@ -16,7 +16,7 @@ Drains wait for that fetching, and it goes on after a restart. On real processes
 
 - Nothing shows a restore in a network of one section, or from snapshots under 30 s old. A drain can then end without mail that has a receipt. In a network of one section the key can also fork, which [heals](LO27.md) if a holder returns. A holder that boots with the others [is waited for](WA75.md).
 - A lone founder that is restored, and that no call reaches, [serves alone](KN9.md).
-- If every member is restored, drains can be complete before a keeper has shown that, which takes a round trip if one is up. They are also complete [once nothing has come back for 15 s](HG97.md), and after ten minutes, whatever is yet to come.
+- If every member is restored, drains can be complete before a keeper has shown that, which takes a round trip if one is up. After that they [end as incomplete](RD5.md) for two hours, and are then complete without whatever has not come back.
 - Mail that no source retains is lost. So is the rest of its stream up to the restore, since that cannot be joined to the inbox.
 
 **Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut` and `TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached` show the limit, and demand that it heals.

@@ -9,7 +9,7 @@ export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from ".
 export { Confirmation, type Envelope, maxFile } from "./envelope.js";
 export { UnprovenFoundersError } from "./founders.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
-export { IncompleteError, type Mail, type ReceiveOptions, RefoundedError, WithheldError } from "./inbox.js";
+export { IncompleteError, type Mail, type ReceiveOptions, RefoundedError, RestoredError, WithheldError } from "./inbox.js";
 export { browserStore } from "./indexeddb.js";
 export type { Contents } from "./mailbox.js";
 export { type Device, maxPayload, Receipt, verifyReceipt } from "./mail.js";

@@ -32,6 +32,7 @@ export interface Network {
   /** In order, from the first. */
   revisions: (Revision & { id: Hex })[];
   lifetime: number;
+  renewal: number;
   grace: number;
   skew: number;
   /** The longest that unread mail is kept after its stream has closed, or 0 for until it is acknowledged. */
@@ -58,7 +59,7 @@ export function parseNetwork(text: string): Network {
   const founding: Network = {
     id, name, founded, founders,
     revisions: [{ ...first, id: revisionID({ id }, first) }],
-    lifetime: Number(params.lifetime) / 1e6,
+    lifetime: Number(params.lifetime) / 1e6, renewal: Number(params.renewal) / 1e6,
     grace: Number(params.grace) / 1e6,
     skew: Number(params.skew) / 1e6,
     maxSeats: params.max_seats,

@@ -99,6 +99,8 @@ export class Order {
   upToDate = false;
   /** The last drain was complete but for these. */
   withheld: Stream[] | undefined;
+  /** What the last drain's members have said of a restore. Only a reading that is to end asks. */
+  restore?: number | "intact" | "unknown";
   /** Each stream's flights, in order. */
   private readonly parked = new Map<Hex, Parked[]>();
   private bytes = 0;

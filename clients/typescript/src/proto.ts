@@ -49,6 +49,7 @@ export const Read = {
     holders: [3, "bytes", "repeated"],
     serving: [4, "bytes"],
     withheld: [5, "bytes", "repeated"],
+    restored: [6, "bytes"],
     signature: [15, "bytes"],
   },
 } as const;

@@ -18,7 +18,7 @@ import { tallyStanding } from "../src/rules.js";
 import { Section } from "../src/section.js";
 import { sequelOf } from "../src/sequel.js";
 import { memoryStore } from "../src/store.js";
-import { decode, digest, encode, Hash, hash, utf8, zeros } from "../src/wire.js";
+import { decode, digest, encode, Hash, hash, time, utf8, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
 import { settle } from "./settle.js";
 
@@ -58,7 +58,7 @@ interface Call {
   /** The number in the request's first cursor. */
   seen: number;
   say(response: { runs?: { messages: string[] }[]; holders?: string[] }): boolean;
-  caughtUp(withheld?: Stream[]): void;
+  caughtUp(withheld?: Stream[], restored?: number): void;
   end(): void;
 }
 
@@ -83,11 +83,12 @@ function inboxAt(
     serve({
       host, salvage, seen: Number(decode(Seen, base64.decode(seen))[0]?.number ?? 0),
       say: (value) => (fields.push(...(value.runs ?? []).flatMap(({ messages }) => messages)), say(value)),
-      caughtUp(streams = []) {
+      caughtUp(streams = [], at) {
+        const restored = at === undefined ? [] : [base64.encode(encode(time, at))];
         const withheld = streams.map((stream) => base64.encode(encode(Stream, stream)));
         const serving = base64.encode(encode(Ref, home));
-        const sum = [...fields, serving, ...withheld].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
-        say({ caughtUp: !streams.length, withheld, serving, signature: base64.encode(hex.decode(members[Number(host.at(-1))]!.sign(digest(zeros, streams.length ? "withheld" : "caught-up", Hash, sum)))) });
+        const sum = [...fields, serving, ...withheld, ...restored].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
+        say({ caughtUp: !streams.length, withheld, serving, restored: restored[0], signature: base64.encode(hex.decode(members[Number(host.at(-1))]!.sign(digest(zeros, streams.length ? "withheld" : "caught-up", Hash, sum)))) });
       },
       end: () => void say({ error: { code: "unavailable" } }, 2),
     });
@@ -96,7 +97,7 @@ function inboxAt(
   t.after(() => closer.abort());
   const listed = () => roster.map((key, seat) => ({ key, api: `http://member${seat}` }));
   const section: Section = Object.assign(Object.create(Section.prototype), {
-    around: { network: { id: zeros }, nodes: [], store, onTrouble() {}, closed: closer.signal },
+    around: { network: { id: zeros, renewal: 3_600_000 }, nodes: [], store, onTrouble() {}, closed: closer.signal },
     verifier: { home, network: { revisions: [{ anchors: [] }] } },
     turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
   });
@@ -489,6 +490,21 @@ test("a third can neither hide mail as blocked, nor deny a block", () => {
     assert.deepEqual(votes.filter(Boolean), [[blocked ? { yes: 5, no: 2 } : { yes: 2, no: 5 }]]);
   }
 });
+
+for (const [restored, dead, ends] of [[2, 0, "whole"], [3, 1, "whole"], [5, 0, "RestoredError"], [3, 2, "IncompleteError"]] as const) {
+  test(`a drain beside ${restored} restored members and ${dead} dead ends as ${ends}`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    const inbox = plainInboxAt(t, (call) => {
+      const seat = Number(call.host.at(-1));
+      if (seat >= roster.length - dead) call.end();
+      else call.caughtUp([], seat < restored ? 1_000_000 : undefined);
+    });
+    let ended: string | undefined;
+    void inbox.receive({ untilEmpty: true }).next().then(() => (ended = "whole"), ({ name }) => (ended = name));
+    for (let ticks = 0; ticks < 200 && !ended; ticks++, t.mock.timers.tick(500)) await settle(5);
+    assert.equal(ended, ends);
+  });
+}
 
 test("a member's flag hides no mail", async (t) => {
   const run = { ...writer("wanted")(), blocked: true };

@@ -410,6 +410,27 @@ func TestAForwarderCannotHideWhatIsWithheld(t *testing.T) {
 	})
 }
 
+func TestAForwarderCannotHideARestore(t *testing.T) {
+	inRelays(t, []call.Event{call.CaughtUp{Restored: time.UnixMilli(1)}}, func(r *relays) {
+		for _, carrier := range carriers(r.forwarder(0), 1) {
+			for _, hides := range []bool{false, true} {
+				lie := tampering{carrier, nil, func(all [][]byte) [][]byte {
+					response := new(pb.ReadResponse)
+					if _ = proto.Unmarshal(all[0], response); hides {
+						response.Restored = nil
+					}
+					all[0], _ = proto.Marshal(response)
+					return all
+				}}
+				event, _ := last(r.over(lie).Read(r.Context(), call.Read{Salvage: true}))
+				if end, believed := event.(call.CaughtUp); believed == hides || believed && end.Restored.IsZero() {
+					r.Errorf("if the forwarder hides it (%v), the reader hears %+v", hides, event)
+				}
+			}
+		}
+	})
+}
+
 func TestAForwarderCannotEndADrainEarly(t *testing.T) {
 	letter := call.Mail{Runs: []call.Run{{Messages: make([]mail.Message, 1)}}}
 	inRelays(t, []call.Event{letter, letter, call.CaughtUp{}}, func(r *relays) {

@@ -74,6 +74,9 @@ func (r *reading) hear(result clientcore.Result) {
 		}
 		r.app.input(clientcore.Next{Task: &r.task})
 	case clientcore.Finished:
+		if _, restored := errors.AsType[*clientcore.RestoredError](result.Err); restored {
+			result.Err = nil // A quorum has nothing more, and is held to that all the same.
+		}
 		if result.Err == nil {
 			r.checkComplete()
 		}

@@ -224,7 +224,13 @@ type CaughtUp struct {
 	Serving chain.Ref
 	// Withheld are the streams of which it holds further mail, but only as hearsay. The reader has caught up but for those.
 	Withheld []mail.Stream
+	// Restored is zero, or when the member learnt that its disk had been restored, as most of its section restarted.
+	// The member says so for RestoredFor.
+	Restored time.Time
 }
+
+// RestoredFor is as long as sources retain delivered mail, so until then mail that a restore has lost may come back.
+func RestoredFor(n *chain.Network) time.Duration { return 2 * n.Params.Renewal }
 
 // MaxWithheld keeps a CaughtUp to about the size of a message. A member that withholds more does not say it.
 const MaxWithheld = 1024

@@ -80,5 +80,8 @@ func (d *drainer) stallError() error {
 	if streams, known := d.withheld(); known && d.listed() {
 		return &WithheldError{streams}
 	}
+	if d.restores().needed() > 0 {
+		return d.restoreError()
+	}
 	return Mention(ErrIncomplete, d.task.trouble)
 }

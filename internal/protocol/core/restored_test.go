@@ -207,6 +207,35 @@ func TestARefillThatBringsNothingHoldsUpNoDrainForLong(t *testing.T) {
 	w.expectDrain(last[0], 0, true)
 }
 
+// The letter's sender is in the same section, so no source retains it, and the refill soon ends.
+func TestARestoredSectionTellsItsReaders(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	w.run(time.Minute)
+	tells := func(members []*node, want bool) {
+		t.Helper()
+		for _, n := range members {
+			if _, end := w.drainToEnd(n); end == nil || end.Restored.IsZero() == want {
+				t.Fatalf("at %s a drain ends with %+v", n.Endpoint, end)
+			}
+		}
+	}
+	last := w.nodes[seats:]
+	w.startAll(last)
+	w.run(time.Minute)
+	tells(last, false)
+	w.restoreLast(func() {
+		w.must("a letter", w.try(w.from(application("neighbour", 3), application("recipient", 3), "").write(1, 1)))
+	})
+	w.run(5 * time.Minute)
+	tells(last, true)
+	w.startAll(last)
+	w.run(time.Minute)
+	tells(last, true)
+	w.run(call.RestoredFor(w.Network))
+	tells(last, false)
+}
+
 func TestAStreamThatHasPassedAGapIsRefilled(t *testing.T) {
 	t.Parallel()
 	w, s := losingALetter(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/allowance"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/leader"
 	"github.com/lanternet/lanternet/internal/protocol/passes"
@@ -45,6 +46,8 @@ type Member struct {
 	Parts
 	// Refilling says that the inbox is fetching mail that a restore has lost, so the mailbox completes no drain.
 	Refilling bool
+	// Restored is when the latest refill began, or zero.
+	Restored time.Time
 
 	servedAs     quorum.Hash // the last key under which the node has served
 	servedSince  time.Time
@@ -83,7 +86,7 @@ func (d *Member) Paused() bool {
 
 // RetainedFor is how long a source keeps delivered mail. By then the destination has a later key, and a restore to before
 // that is no longer silent.
-func (d *Member) RetainedFor() time.Duration { return 2 * d.Env.Net.Params.Renewal }
+func (d *Member) RetainedFor() time.Duration { return call.RestoredFor(d.Env.Net) }
 
 // IsPeer reports whether a node is another member of the section.
 func (d *Member) IsPeer(node quorum.PublicKey) bool {

@@ -302,7 +302,7 @@ func (mb *Mailbox) attend(r *reader) {
 	}
 	if !behind && !r.caughtUp {
 		r.caughtUp = true
-		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Withheld: r.withheld}, false)
+		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Restored: mb.recentRestore(), Withheld: r.withheld}, false)
 	}
 	switch {
 	case len(r.due) > 0 && (!behind || r.salvage || mb.witnessing < maxWitnessing):
@@ -310,6 +310,14 @@ func (mb *Mailbox) attend(r *reader) {
 	case len(r.due) > 0 || !r.listing.Done():
 		mb.awaitTurn(r)
 	}
+}
+
+// recentRestore returns what a CaughtUp says of a restore.
+func (mb *Mailbox) recentRestore() time.Time {
+	if mb.Restored.IsZero() || mb.Env.Now.Sub(mb.Restored).Abs() >= call.RestoredFor(mb.Env.Net) {
+		return time.Time{}
+	}
+	return mb.Restored
 }
 
 // awaitTurn has a reader wait for its turn. In a section without a quorum the queue

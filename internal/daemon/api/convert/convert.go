@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -194,8 +195,17 @@ func EncodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
 	if e.Serving != (chain.Ref{}) {
 		response.Serving = wire.Encode(&e.Serving)
 	}
+	if !e.Restored.IsZero() {
+		response.Restored = wire.Encode(&moment{e.Restored})
+	}
 	return response
 }
+
+// moment is a time that is encoded alone.
+type moment struct{ time.Time }
+
+// Code implements the canonical encoding.
+func (m *moment) Code(c *wire.Coder) { c.Time(&m.Time) }
 
 // EncodeHolders returns the first response to a salvage.
 func EncodeHolders(e call.Holders) *pb.ReadResponse {
@@ -219,7 +229,8 @@ func decodeHolders(apis [][]byte) (e call.Holders) {
 func DecodeReadResponse(d *Decoder, response *pb.ReadResponse) call.Event {
 	if withheld := response.GetWithheld(); response.GetCaughtUp() || len(withheld) > 0 {
 		serving := DecodeOrZero[chain.Ref](d, response.GetServing())
-		return call.CaughtUp{Serving: serving, Withheld: DecodeAll[mail.Stream](d, withheld)}
+		restored := DecodeOrZero[moment](d, response.GetRestored())
+		return call.CaughtUp{Serving: serving, Withheld: DecodeAll[mail.Stream](d, withheld), Restored: restored.Time}
 	}
 	if apis := response.GetHolders(); len(apis) > 0 {
 		return decodeHolders(apis)

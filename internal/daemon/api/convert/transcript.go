@@ -79,13 +79,10 @@ func NewTranscript(request *pb.ReadRequest) *Transcript {
 func (t *Transcript) Add(n *chain.Network, response *pb.ReadResponse) (digest quorum.Hash, caughtUp bool) {
 	switch {
 	case len(response.GetWithheld()) > 0:
-		t.over = true
-		t.add(response.GetServing())
-		t.add(response.GetWithheld()...)
+		t.end(response)
 		return n.Digest("withheld", &t.sum), true
 	case response.GetCaughtUp():
-		t.over = true
-		t.add(response.GetServing())
+		t.end(response)
 		return n.Digest("caught-up", &t.sum), true
 	case len(response.GetHolders()) == 0 && !t.over:
 		for _, run := range response.GetRuns() {
@@ -93,4 +90,13 @@ func (t *Transcript) Add(n *chain.Network, response *pb.ReadResponse) (digest qu
 		}
 	}
 	return digest, false
+}
+
+func (t *Transcript) end(response *pb.ReadResponse) {
+	t.over = true
+	t.add(response.GetServing())
+	t.add(response.GetWithheld()...)
+	if restored := response.GetRestored(); len(restored) > 0 {
+		t.add(restored)
+	}
 }
