@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,10 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/trial"
 	"github.com/lanternet/lanternet/quorum"
 )
+
+// connectWork is how much of one core's time each client is given to connect in. A client goes on measuring members
+// after it has connected. If the generator is full then, all members seem far, and so it pings every one.
+const connectWork = 4 * time.Millisecond
 
 // client returns a party's client, or nil if it has none open.
 func (l *load) client(p *trial.Party) *client.Client {
@@ -61,7 +66,9 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(trial.AtOnce(len(parties)))
-	for _, p := range parties {
+	start, gap := time.Now(), connectWork/time.Duration(runtime.GOMAXPROCS(0))
+	for i, p := range parties {
+		sleepUntil(limited, start.Add(time.Duration(i)*gap))
 		group.Go(func() error {
 			if err := l.client(p).Connect(limited); err != nil {
 				return fmt.Errorf("%s %d cannot connect: %w", p.Role, p.Rank+1, err)

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"time"
@@ -38,10 +37,12 @@ func (l *load) dial(ctx context.Context, network, address string, out, back time
 	if h := &l.Plan.Hardware; out+back == 0 && h.Jitter == 0 && h.Loss == 0 {
 		return far, nil
 	}
-	outer, inner := net.Pipe()
-	go l.delay(far, inner, out)
-	go l.delay(inner, far, back)
-	return outer, nil
+	return delay(far, l.arrival(out), l.arrival(back)), nil
+}
+
+// arrival returns a function that draws when bytes arrive, on a line that takes some time at best.
+func (l *load) arrival(least time.Duration) func() time.Time {
+	return func() time.Time { return l.after(least + l.Plan.Hardware.Delay(process.Random, 2*least)) }
 }
 
 // after returns when something that takes a while to travel arrives. The last reading is not timed, and need not wait.
@@ -50,30 +51,4 @@ func (l *load) after(d time.Duration) time.Time {
 		return time.Now()
 	}
 	return time.Now().Add(d)
-}
-
-// delay copies bytes, each some time after it came and in order, and then closes both ends.
-func (l *load) delay(to, from net.Conn, by time.Duration) {
-	type chunk struct {
-		due  time.Time
-		data []byte
-	}
-	inFlight := make(chan chunk, 256)
-	go func() {
-		defer close(inFlight)
-		for buf := make([]byte, 16<<10); ; {
-			n, err := from.Read(buf)
-			if err != nil {
-				return
-			}
-			inFlight <- chunk{l.after(by + l.Plan.Hardware.Delay(process.Random, 2*by)), bytes.Clone(buf[:n])}
-		}
-	}()
-	for c := range inFlight {
-		time.Sleep(time.Until(c.due))
-		if _, err := to.Write(c.data); err != nil {
-			_ = from.Close() // which ends the reading, and so this loop
-		}
-	}
-	_, _ = to.Close(), from.Close()
 }
