@@ -110,6 +110,19 @@ func (cs *calls) attribute(inputs []core.Input, charges []quota.Charge) {
 	}
 }
 
+// abandoned reports whether an input only asks for something, and its client has hung up while it waited in the inbox.
+// A client that finds a node slow asks the next, so a full machine would otherwise work for nobody.
+func (cs *calls) abandoned(in core.Input) bool {
+	c, _ := in.(core.Call)
+	switch c.Request.(type) {
+	case call.Prove, call.Read, call.Receipt:
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		return cs.open[c.ID] != nil && cs.open[c.ID].hungUp
+	}
+	return false
+}
+
 func (cs *calls) close() { close(cs.stopped) }
 
 // Tell continues the call, unless it is over.

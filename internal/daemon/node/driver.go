@@ -192,7 +192,9 @@ func (d *driver) turn(inputs []core.Input) core.Effects {
 		d.machine.Step(at, reading)
 	}
 	for _, in := range inputs {
-		d.machine.Step(at, in)
+		if !d.calls.abandoned(in) {
+			d.machine.Step(at, in)
+		}
 	}
 	return d.machine.Flush(at)
 }

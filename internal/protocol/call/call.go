@@ -133,6 +133,8 @@ type Prove struct {
 	Start bool
 	// Table says that the caller belongs to the node's section, and takes keys from its table.
 	Table bool
+	// CensusOf is the ID of a key whose census the caller holds. An answer with that key leaves the census out.
+	CensusOf quorum.Hash
 	// Revision is the ID of the caller's latest revision of the network file.
 	Revision quorum.Hash
 	// Challenge, if set, is for the anchors. The event then has only their Answer, and Revisions.

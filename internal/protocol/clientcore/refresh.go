@@ -68,6 +68,26 @@ func (s *section) refreshUnless(within time.Duration) {
 	}
 }
 
+// checkKey is the refresh for which nobody waits. It asks the best member alone, and starts a race only if that fails.
+// A race would turn to the seeds whenever the section is slow, and they must route what a member answers at once.
+func (s *section) checkKey() {
+	best := s.best(nil)
+	if best == nil || !s.known() || s.race != nil {
+		s.refreshUnless(refreshGap)
+		return
+	}
+	s.secondOpinion()
+	s.m.trust.fetch(nil, best, s.m.trust.home, new(Cost), func(err error) {
+		if err == nil && s.current() || errors.Is(err, errTimeout) && s.busy() {
+			return
+		}
+		if err != nil {
+			s.demote(best, err)
+		}
+		s.refreshUnless(refreshGap)
+	})
+}
+
 // secondOpinion asks an anchor about the section while too few members work for one of them to be honest.
 // The rest may have moved, and those that answer may be keeping that back.
 func (s *section) secondOpinion() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -61,6 +62,7 @@ type section struct {
 	unready    []waiter    // for a first answer
 	surveyEnds time.Time   // when those go on without one
 	upkeep     timer.Timer
+	idle       uint // upkeeps since the client last called to send
 }
 
 func (s *section) open(m *Machine, config *Config) error {
@@ -120,6 +122,14 @@ func (s *section) meetAnchors() {
 // adopt takes a census if it is that of the newest trusted key of the client's section, and the moves that came with it.
 func (s *section) adopt(census *chain.Census, moves chain.Moves) {
 	s.adoptUnder(s.m.trust.head(), census, moves)
+}
+
+// censusIn returns the census of a page's key. A node leaves out the one that the client has said it holds.
+func (s *section) censusIn(page *call.Proved) *chain.Census {
+	if page.Census == nil && page.Key == s.key.Ref {
+		return s.census
+	}
+	return page.Census
 }
 
 // adoptUnder is adopt for any trusted key of the section.
@@ -308,23 +318,31 @@ func (s *section) ping(m *member, times int, first bool) {
 }
 
 // keepUp keeps the connection warm and the section's key fresh, so that a send waits for neither.
-// It also lets some members be measured again, in case a busy moment made them seem far.
+// One small call does both. An idle client makes any others ever more rarely.
 func (s *section) keepUp() {
 	if s.busy() {
 		s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
 		return
 	}
+	s.idle++
+	if bits.OnesCount(s.idle) == 1 {
+		s.measureAgain()
+	}
+	s.survey()
+	s.checkKey()
+	if s.m.now.Sub(s.m.trust.pruned) > s.m.network.Params.Lifetime {
+		s.m.trust.prune()
+	}
+}
+
+// measureAgain pings the best member, and lets the survey ping some others, in case a busy moment made them seem far.
+func (s *section) measureAgain() {
 	for range min(waveSize/2, len(s.members)) {
 		m := s.members[s.m.rand.IntN(len(s.members))]
 		m.probed = m.probed && s.stalled()
 	}
 	if best := s.best(nil); best != nil {
 		s.checkAlive(best)
-	}
-	s.survey()
-	s.refreshUnless(refreshGap)
-	if s.m.now.Sub(s.m.trust.pruned) > s.m.network.Params.Lifetime {
-		s.m.trust.prune()
 	}
 }
 

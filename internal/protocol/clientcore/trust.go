@@ -73,24 +73,27 @@ func (a archive) Delete(key []byte) {
 	a.m.save(a.m.home, slices.Clone(key), nil)
 }
 
-// Share implements kv.Sharer, to any effect only if the memory does.
-func (a archive) Share(name []byte, build func([]byte) any) any {
-	if sharer, ok := a.Store.(kv.Sharer); ok {
-		return sharer.Share(name, build)
-	}
-	return build(name)
+// sharingArchive is the archive over a memory that is a kv.Sharer. Over any other, the verifier keeps the very keys
+// that it was given, which many clients may have in common.
+type sharingArchive struct {
+	archive
+	kv.Sharer
 }
 
 func (t *trust) open(m *Machine, config *Config) (err error) {
 	t.m, t.home, t.shared = m, m.home.address(), map[source][]waiter{}
 	memory := config.Memory
 	if memory == nil {
-		memory = kv.NewMemory()
+		memory = kv.NewInterned()
 	}
 	for r := range inTable(config.Saved, tableChain) {
 		memory.Put(r.Key, r.Value)
 	}
-	t.verifier, err = chain.NewVerifier(m.network, archive{memory, m})
+	var records chain.Archive = archive{memory, m}
+	if sharer, ok := memory.(kv.Sharer); ok {
+		records = sharingArchive{archive{memory, m}, sharer}
+	}
+	t.verifier, err = chain.NewVerifier(m.network, records)
 	if err != nil {
 		return err
 	}
@@ -321,6 +324,9 @@ func (f *fetch) askPage() {
 		f.request.Start = (own || f.request.Table) && (f.doubted && !own || !f.live(f.verifier.Head(f.request.Address)))
 	}
 	f.request.Known, f.request.Revision = f.known(), f.verifier.Network().LatestID()
+	if own {
+		f.request.CensusOf = f.m.section.key.Ref.ID
+	}
 	ask(f.m, f.scope, f.from, f.request, PageTime, f.takePage)
 }
 
@@ -339,7 +345,7 @@ func (f *fetch) takePage(page call.Proved, err error) {
 	f.revise(page.Revisions)
 	_, err = f.offer(f.from, &page.Proof, page.Key)
 	if err == nil {
-		f.m.section.adopt(page.Census, page.Moves)
+		f.m.section.adopt(f.m.section.censusIn(&page), page.Moves)
 		f.m.section.lookAcross(page.Sibling)
 		f.compareBranches(nil)
 		return

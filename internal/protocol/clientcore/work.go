@@ -136,6 +136,9 @@ func (m *Machine) open(sc *scope, to *member, request call.Request, hear func(ca
 	m.lastCall++
 	x := &exchange{id: m.lastCall, to: to, scope: sc, single: !Streams(request), hear: hear}
 	m.calls[x.id] = x
+	if _, sends := request.(call.Send); sends {
+		m.section.idle = 0
+	}
 	if m.section.timesAnswer(to, request) {
 		x.began, to.unanswered = m.now, cmp.Or(to.unanswered, m.now)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
-func scan(m *kv.Memory, lo, hi string, limit int) (pairs []string) {
+func scan(m kv.Store, lo, hi string, limit int) (pairs []string) {
 	m.Scan([]byte(lo), []byte(hi), func(key, value []byte) bool {
 		pairs = append(pairs, string(key)+"="+string(value))
 		return len(pairs) < limit

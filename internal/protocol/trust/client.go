@@ -40,8 +40,12 @@ func (s *Server) Prove(id call.ID, request call.Prove) {
 			s.env.Refuse(id, fmt.Errorf("%w: the section at that address does not answer", mail.ErrUnavailable))
 			return
 		}
+		census := tell.Census
+		if tell.Key.ID == request.CensusOf {
+			census = nil
+		}
 		s.env.Reply(id, call.Proved{
-			Key: tell.Key, Proof: tell.Proof, Census: tell.Census, Moves: tell.Moves, Sibling: s.absorbers(tell.Key),
+			Key: tell.Key, Proof: tell.Proof, Census: census, Moves: tell.Moves, Sibling: s.absorbers(tell.Key),
 			Revisions: s.env.Net.RevisionsAfter(request.Revision),
 		}, true)
 	}
@@ -52,15 +56,26 @@ func (s *Server) Prove(id call.ID, request call.Prove) {
 	case head.Ref == s.atlas.Own().Ref:
 		s.serveOwn(ask, reply)
 	case request.Table && s.farBehind(request, head):
-		s.awaitTable(ask, request.Start, reply)
+		s.awaitTable(id, ask, request.Start, reply)
 	default:
 		s.serve(ask, reply)
 	}
 }
 
-// Hangup ends the routing of a client's question. A client that finds a node slow asks the next.
-// Its questions would otherwise outlast it, and go ever wider.
-func (s *Server) Hangup(id call.ID) { s.forwarder.hangup(id) }
+// Hangup ends the work for a client's question. A client that finds a node slow asks the next.
+// Its questions would otherwise outlast it, and go ever wider. What the section has begun to fetch, it still fetches.
+func (s *Server) Hangup(id call.ID) {
+	s.forwarder.hangup(id)
+	s.endWait(id)
+}
+
+// endWait has a client's question wait for the table no longer.
+func (s *Server) endWait(id call.ID) {
+	if timer, waits := s.tabled[id]; waits {
+		s.env.Stop(timer)
+		delete(s.tabled, id)
+	}
+}
 
 // absorbers returns the APIs of the members that may absorb a key, if it is this node's own. Should the
 // section be cut off once it has yielded, they alone can tell its clients that the merge has been made.
@@ -103,9 +118,13 @@ func (s *Server) farBehind(request call.Prove, head chain.Trusted) bool {
 }
 
 // awaitTable answers once the section's table admits a live key for the address, or with nil if that takes too long.
-func (s *Server) awaitTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
+func (s *Server) awaitTable(id call.ID, ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	timer := new(env.Timer)
-	s.env.Set(timer, tableTime, func() { reply(nil) })
+	s.tabled[id] = timer
+	s.env.Set(timer, tableTime, func() {
+		s.endWait(id)
+		reply(nil)
+	})
 	var admit func()
 	admit = func() {
 		head := s.atlas.Head(ask.Address)
@@ -115,7 +134,7 @@ func (s *Server) awaitTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) 
 			case lapsed && s.atlas.Live(head.Key) && !s.table.listsLive(head):
 				s.table.awaitListing(head, admit)
 			default:
-				s.env.Stop(timer)
+				s.endWait(id)
 				s.serveFromTable(ask, lapsed, reply)
 			}
 		})

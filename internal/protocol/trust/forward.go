@@ -30,6 +30,7 @@ type forwarder struct {
 	prover  prover
 	fetcher *fetcher
 	archive *archive
+	flights *flights
 
 	places  *quota.Pool[searcher]
 	perHost map[quota.Host]int
@@ -40,7 +41,7 @@ type forwarder struct {
 
 func newForwarder(v view, f *fetcher, a *archive) *forwarder {
 	return &forwarder{
-		view: v, prover: prover{v}, fetcher: f, archive: a,
+		view: v, prover: prover{v}, fetcher: f, archive: a, flights: newFlights(v),
 		places: newPlaces(), perHost: map[quota.Host]int{}, calls: map[call.ID]*forwarded{},
 		backfilling: quota.NewWork[quota.Host](),
 	}
@@ -132,7 +133,10 @@ func (fw *forwarder) press(f *forwarded, attempt int) {
 			}
 		})
 	default:
-		fw.askKey(f, attempt)
+		timeout := fw.askKey(f, attempt)
+		if f.reply != nil && f.question == question {
+			fw.env.Set(&f.timer, timeout, func() { fw.press(f, attempt+1) })
+		}
 	}
 }
 
@@ -159,29 +163,35 @@ func (fw *forwarder) retry(f *forwarded, question, attempt int) {
 	}
 }
 
-func (fw *forwarder) askKey(f *forwarded, attempt int) {
+// askKey routes the question, or joins those who have. It returns how long to wait for an answer.
+func (fw *forwarder) askKey(f *forwarded, attempt int) time.Duration {
 	question := f.question
 	ask := *f.ask
 	ask.Long = false // this node asks for itself if it needs the rest
-	fw.route(&ask, attempt, func(answer *peer.Tell) {
+	return fw.flights.ask(ask, attempt, func(answer *peer.Tell) {
 		if f.reply == nil || f.believed {
 			return
 		}
-		if f.ask.Start && len(answer.Proof.Bases) > 0 && fw.passStart(f, answer) {
-			return
-		}
-		startless := f.ask.Start && (answer.Proof.Empty() || len(answer.Proof.Bases) > 0)
-		if answer.Key.Prefix.Contains(f.ask.Address) && !startless {
-			// The long past of a key that is trusted already cannot be checked forwards.
-			if _, trusted := fw.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
-				fw.atlas.Accept(fw.atlas.Trim(fw.env.Now, &answer.Proof))
-			}
-			fw.fetcher.await(answer.Key, Nobody, func() { fw.vet(f, answer) })
-		}
+		fw.takeKey(f, answer)
 		if atlas.LastPage(&answer.Proof) {
 			fw.retry(f, question, attempt)
 		}
 	})
+}
+
+// takeKey learns from an answer, and replies if that is enough.
+func (fw *forwarder) takeKey(f *forwarded, answer *peer.Tell) {
+	if f.ask.Start && len(answer.Proof.Bases) > 0 && fw.passStart(f, answer) {
+		return
+	}
+	startless := f.ask.Start && (answer.Proof.Empty() || len(answer.Proof.Bases) > 0)
+	if answer.Key.Prefix.Contains(f.ask.Address) && !startless {
+		// The long past of a key that is trusted already cannot be checked forwards.
+		if _, trusted := fw.atlas.Lookup(answer.Key.ID); !trusted || len(answer.Proof.Links) <= atlas.MaxPushed {
+			fw.atlas.Accept(fw.atlas.Trim(fw.env.Now, &answer.Proof))
+		}
+		fw.fetcher.await(answer.Key, Nobody, func() { fw.vet(f, answer) })
+	}
 }
 
 // vet takes what is good of an answer, once the verdict on its key is known.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
 	"github.com/lanternet/lanternet/quorum"
@@ -25,6 +27,7 @@ type Server struct {
 	prover    prover
 	forwarder *forwarder
 	clocks    clockCheck
+	tabled    map[call.ID]*env.Timer // the clients' questions that wait for the table
 }
 
 // Ask answers a peer.

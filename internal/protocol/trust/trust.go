@@ -85,7 +85,7 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 	t.Table = newTable(v, t.fetcher, t.archive, unlisted)
 	t.refresher = &refresher{view: v, fetcher: t.fetcher, table: t.Table, started: e.Now}
 	t.Server = &Server{
-		view: v, fetcher: t.fetcher, censuses: t.censuses, checkpoints: t.Checkpoints, table: t.Table,
+		view: v, fetcher: t.fetcher, censuses: t.censuses, checkpoints: t.Checkpoints, table: t.Table, tabled: map[call.ID]*env.Timer{},
 		inclusions: t.Inclusions, prover: prover{v}, forwarder: newForwarder(v, t.fetcher, t.archive),
 		clocks: clockCheck{view: v, checkpoints: t.Checkpoints},
 	}
@@ -133,7 +133,12 @@ func (t *Trust) Confirm(place address.Address, effort Effort, then func()) {
 func (t *Trust) Needed() bool { return t.History.needed() }
 
 // Tell takes a direct answer to one of the node's questions.
-func (t *Trust) Tell(from quorum.PublicKey, m *peer.Tell) { t.fetcher.takeTell(from, m) }
+func (t *Trust) Tell(from quorum.PublicKey, m *peer.Tell) {
+	forClients := t.Server.forwarder.flights.takeTell(m)
+	if !forClients {
+		t.fetcher.takeTell(from, m)
+	}
+}
 
 // VouchVote takes a member's signature for a table certificate or for a vouch.
 func (t *Trust) VouchVote(from quorum.PublicKey, m *peer.VouchVote) {

@@ -3,6 +3,7 @@ package convert
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lanternet/lanternet/internal/daemon/api/pb"
@@ -18,27 +19,27 @@ type Refusal struct {
 }
 
 // Refusals lists them all.
-func Refusals() []Refusal {
-	return []Refusal{
-		{mail.ErrTooLarge, pb.Reason_REASON_TOO_LARGE, "out_of_range"},
-		{mail.ErrSignature, pb.Reason_REASON_SIGNATURE, "unauthenticated"},
-		{mail.ErrConflict, pb.Reason_REASON_CONFLICT, "already_exists"},
-		{mail.ErrGap, pb.Reason_REASON_GAP, "failed_precondition"},
-		{mail.ErrWindowFull, pb.Reason_REASON_WINDOW_FULL, "resource_exhausted"},
-		{mail.ErrMailboxFull, pb.Reason_REASON_MAILBOX_FULL, "resource_exhausted"},
-		{mail.ErrOverloaded, pb.Reason_REASON_OVERLOADED, "resource_exhausted"},
-		{mail.ErrElsewhere, pb.Reason_REASON_ELSEWHERE, "not_found"},
-		{mail.ErrUnavailable, pb.Reason_REASON_UNAVAILABLE, "unavailable"},
-		{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, "invalid_argument"},
-		{mail.ErrPending, pb.Reason_REASON_PENDING, "unavailable"},
-		{mail.ErrDevices, pb.Reason_REASON_DEVICES, "failed_precondition"},
-		{mail.ErrOutranked, pb.Reason_REASON_OUTRANKED, "failed_precondition"},
-	}
+func Refusals() []Refusal { return slices.Clone(refusals) }
+
+var refusals = []Refusal{
+	{mail.ErrTooLarge, pb.Reason_REASON_TOO_LARGE, "out_of_range"},
+	{mail.ErrSignature, pb.Reason_REASON_SIGNATURE, "unauthenticated"},
+	{mail.ErrConflict, pb.Reason_REASON_CONFLICT, "already_exists"},
+	{mail.ErrGap, pb.Reason_REASON_GAP, "failed_precondition"},
+	{mail.ErrWindowFull, pb.Reason_REASON_WINDOW_FULL, "resource_exhausted"},
+	{mail.ErrMailboxFull, pb.Reason_REASON_MAILBOX_FULL, "resource_exhausted"},
+	{mail.ErrOverloaded, pb.Reason_REASON_OVERLOADED, "resource_exhausted"},
+	{mail.ErrElsewhere, pb.Reason_REASON_ELSEWHERE, "not_found"},
+	{mail.ErrUnavailable, pb.Reason_REASON_UNAVAILABLE, "unavailable"},
+	{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, "invalid_argument"},
+	{mail.ErrPending, pb.Reason_REASON_PENDING, "unavailable"},
+	{mail.ErrDevices, pb.Reason_REASON_DEVICES, "failed_precondition"},
+	{mail.ErrOutranked, pb.Reason_REASON_OUTRANKED, "failed_precondition"},
 }
 
 // RefusalOf returns the refusal that an error wraps, if there is one.
 func RefusalOf(err error) (Refusal, bool) {
-	for _, r := range Refusals() {
+	for _, r := range refusals {
 		if errors.Is(err, r.Err) {
 			return r, true
 		}
@@ -51,7 +52,7 @@ func RefusalOf(err error) (Refusal, bool) {
 func DecodeFailure(given pb.Reason, text string, unknown error) error {
 	const longest = 300
 	reason := unknown
-	for _, r := range Refusals() {
+	for _, r := range refusals {
 		if r.Reason == given {
 			reason = r.Err
 		}

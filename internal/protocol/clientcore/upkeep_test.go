@@ -1,0 +1,77 @@
+package clientcore_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// idleRig returns a machine that has connected, and has nothing to do.
+func idleRig(t *testing.T) *rig {
+	r := newRig(t, clientcore.Identity{}, 1)
+	r.proves = true
+	r.step(clientcore.Connect{Task: new(clientcore.Task)})
+	r.wait(time.Second)
+	r.calls, r.trace = nil, nil
+	return r
+}
+
+// nextUpkeep waits for a Prove, which stays open.
+func (r *rig) nextUpkeep() clientcore.Call {
+	r.proves, r.calls = false, nil
+	for len(made[call.Prove](r)) == 0 {
+		r.wait(100 * time.Millisecond)
+	}
+	return made[call.Prove](r)[0]
+}
+
+func TestUpkeep(t *testing.T) {
+	t.Run("AnIdleClientAllButStopsPinging", func(t *testing.T) {
+		r := idleRig(t)
+		r.wait(time.Hour)
+		trace := strings.Join(r.trace, "\n")
+		if proves, pings := strings.Count(trace, "Prove"), strings.Count(trace, "Ping"); proves < 80 || pings > 10 {
+			t.Errorf("in an hour it checked its key %d times, and pinged %d times", proves, pings)
+		}
+	})
+	t.Run("ASlowMemberSendsNobodyToTheOthers", func(t *testing.T) {
+		r := idleRig(t)
+		r.nextUpkeep()
+		if r.wait(clientcore.PageTime - time.Second); len(made[call.Prove](r)) != 1 {
+			t.Errorf("it made these calls: %v", r.trace)
+		}
+		if r.wait(2 * time.Second); len(made[call.Prove](r)) < 2 {
+			t.Error("it has not left a member that never answers")
+		}
+	})
+	t.Run("AMemberThatFailsIsLeftAtOnce", func(t *testing.T) {
+		r := idleRig(t)
+		first := r.nextUpkeep()
+		r.step(clientcore.Answer{Call: first.ID, Err: mail.ErrUnavailable})
+		if calls := made[call.Prove](r); len(calls) != 2 || calls[1].To == first.To {
+			t.Errorf("it made these calls: %v", r.trace)
+		}
+	})
+	t.Run("MovesAreTakenWithoutTheCensus", func(t *testing.T) {
+		r := idleRig(t)
+		c, key := r.nextUpkeep(), r.chain.Genesis()
+		if held := c.Request.(call.Prove).CensusOf; held != key.Ref.ID {
+			t.Fatalf("it says that it holds the census of %v", held)
+		}
+		members := r.chain.Census(key).Members
+		listed := members[slices.IndexFunc(members, func(n chain.Node) bool { return n.Key == c.To.Key })]
+		move := chain.Move{Listed: listed, Endpoint: listed.Endpoint, API: "http://moved", Number: 1}
+		move.Signature = r.chain.Network.Sign(r.chain.Secret(listed.Key), move.Digest(r.chain.Network))
+		r.step(clientcore.Answer{Call: c.ID, Event: call.Proved{Key: key.Ref, Moves: chain.Moves{move}}})
+		r.serve = func(clientcore.Call) error { return mail.ErrUnavailable } // so that it tries every member
+		if r.wait(time.Minute); !strings.Contains(strings.Join(r.trace, "\n"), move.API) {
+			t.Errorf("it never calls the member where that is now: %v", r.trace)
+		}
+	})
+}

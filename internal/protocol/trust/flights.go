@@ -1,0 +1,124 @@
+package trust
+
+import (
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// delegateTime is how much of a client's wait a delegate has. It does not grow with the load, since the client's does not.
+const delegateTime = tableTime / 2
+
+// flights are the questions about other sections' keys that the node has sent on for others, and that have no answer yet.
+//
+// All who put the same question meanwhile share its answers, and its timeout. So what a node sends for a crowd is
+// bounded by the sections and the round trip, and does not grow with the crowd. Each asker still checks each answer.
+type flights struct {
+	view
+	open      map[flightName]*flight
+	delegated map[uint64]*flight // by the ID of the question
+}
+
+// flightName is all on which the answers to a question depend.
+type flightName struct {
+	head     chain.Ref // the node's. Whoever has been shown a later key must not wait for an earlier answer
+	question quorum.Hash
+	attempt  int
+}
+
+type flight struct {
+	name    flightName
+	id      uint64 // of the question, if a delegate has it
+	ends    time.Time
+	timer   env.Timer
+	hearers []func(*peer.Tell)
+}
+
+func newFlights(v view) *flights {
+	return &flights{view: v, open: map[flightName]*flight{}, delegated: map[uint64]*flight{}}
+}
+
+// ask gives hear each answer to a question, and returns how long to wait for one.
+func (fs *flights) ask(ask peer.Ask, attempt int, hear func(*peer.Tell)) time.Duration {
+	name := fs.nameOf(ask, attempt)
+	f, joins := fs.open[name]
+	if !joins {
+		f = &flight{name: name, ends: fs.env.Now.Add(fs.answerTimeoutAt(ask.Address))}
+		fs.open[name] = f
+	}
+	f.hearers = append(f.hearers, hear)
+	if !joins {
+		fs.start(f, &ask)
+	}
+	return f.ends.Sub(fs.env.Now)
+}
+
+// start gives a question to the delegate, if there is one, and routes it unless that answers in time.
+func (fs *flights) start(f *flight, ask *peer.Ask) {
+	route := func() {
+		fs.env.Set(&f.timer, f.ends.Sub(fs.env.Now), func() { fs.close(f) })
+		fs.route(ask, f.name.attempt, func(answer *peer.Tell) { fs.answer(f, answer) })
+	}
+	delegate, other := fs.delegateFor(ask, f.name.attempt)
+	if !other {
+		route()
+		return
+	}
+	f.id, f.ends = fs.env.Rand.Uint64(), f.ends.Add(delegateTime)
+	ask.ID, ask.Revision, fs.delegated[f.id] = f.id, fs.env.Net.LatestID(), f
+	fs.env.Send(delegate, ask)
+	fs.env.Set(&f.timer, delegateTime, route)
+}
+
+// nameOf leaves out the address if the node holds a live key there. An expired one may stand for many sections by now.
+func (fs *flights) nameOf(ask peer.Ask, attempt int) flightName {
+	head := fs.atlas.Head(ask.Address)
+	if fs.atlas.Live(head.Key) {
+		ask.Address = address.Address{}
+	}
+	ask.ID, ask.Revision = 0, quorum.Hash{}
+	return flightName{head.Ref, wire.Sum(nil, &ask), attempt}
+}
+
+// delegateFor returns the member that should route a question for the whole section, unless this node should.
+// That member is asked only for the trail to a key that this node holds, so it cannot pass an older key off as the
+// newest. And it has only a part of the first attempt at a client's question, so it cannot keep the trail back.
+func (fs *flights) delegateFor(ask *peer.Ask, attempt int) (chain.Contact, bool) {
+	head := fs.atlas.Head(ask.Address)
+	onlyTrail := !ask.Census && atlas.Lacks(ask.Known, head.Ref) && fs.atlas.Live(head.Key)
+	if attempt > 0 || fs.env.Cause.Call == 0 || !onlyTrail {
+		return chain.Contact{}, false
+	}
+	return fs.delegate(head, 0)
+}
+
+// takeTell takes a direct answer, and reports whether it was a delegate's.
+func (fs *flights) takeTell(m *peer.Tell) bool {
+	f, ok := fs.delegated[m.ID]
+	if ok {
+		fs.answer(f, m)
+	}
+	return ok
+}
+
+// answer tells those who wait. Later answers reach them too, since a liar may be first, but nobody joins any more.
+func (fs *flights) answer(f *flight, answer *peer.Tell) {
+	fs.close(f)
+	for _, hear := range f.hearers {
+		hear(answer)
+	}
+}
+
+func (fs *flights) close(f *flight) {
+	fs.env.Stop(&f.timer)
+	delete(fs.delegated, f.id)
+	if fs.open[f.name] == f {
+		delete(fs.open, f.name)
+	}
+}
