@@ -1,4 +1,4 @@
-# KN16. Six open bugs have no expected failure that CI runs
+# KN16. Five open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -15,7 +15,6 @@ State: open.
 | [CA1](CA1.md) | `busy-partition.json` passes in the simulator. The real run needs seven cores of its own. |
 | [HT1](HT1.md) | Not tried. It has 8,000 simulated nodes, and when the hostile member leads differs from build to build. |
 | [HG99](HG99.md) | Not tried. It has shown only on real processes. |
-| [HG123](HG123.md) | Not tried. It depends on timing, and needs a script for the fake members. |
 | [KN17](KN17.md) | Not tried. Each planted bug needs a build of its own. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
 

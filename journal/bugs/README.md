@@ -49,7 +49,6 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## A client stops
 
-- [HG123](HG123.md): After a whole section is restored, a TypeScript client with hundreds of recipients can stop sending until it is opened again. (no test)
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
@@ -107,4 +106,4 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [HG121](HG121.md): The simulator can report a failure of liveness when an anchor is run twice and one copy falls behind. No honest node is behind. (`TestTheSeedInWhichAnAnchorFellBehindItsTwin`)
 - [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
 - [KN17](KN17.md): Of about 800 planted bugs, the tests miss 21. (`make mutants`)
-- [KN16](KN16.md): Six open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Five open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

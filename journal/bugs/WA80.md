@@ -10,4 +10,4 @@ State: fixed.
 
 **Fix.** The client tests it at the moment at which it would show the message. With that change alone, the messages that were given up after the client knew fell from between 83 and 194 of 600 to none.
 
-**Test.** "after a rollback, all the new mail to 600 recipients arrives", in `clients/typescript/test/rollback.test.ts`.
+**Test.** "after a rollback, all the new mail to 600 recipients arrives", in `clients/typescript/test/rollback.test.ts`. `TestMailToManyRecipientsGoesOnAfterARollback/Idle` demands the same of Go.

@@ -104,6 +104,7 @@ export class Courier<T> {
   refuse(refusal: unknown): void {
     this.outcome ??= { refusal };
     this.over.end();
+    this.window.answered(this.stream);
   }
 
   /** Takes a member's word that the messages will take a while. */
@@ -312,7 +313,9 @@ export class Courier<T> {
       window.answered(this.stream);
       this.findSoon();
     } else {
-      window.leave(this.stream);
+      // After a rollback every stream meets a gap, and nothing else would widen the window again.
+      if (error instanceof RefusedError && error.reason === "gap") window.answered(this.stream);
+      else window.leave(this.stream);
       await Promise.race([section.find().catch(onTrouble), this.over.ended()]);
     }
     await backOff(this.failures, this.over.signal);
