@@ -1,6 +1,6 @@
 # What cannot be fixed
 
-**Decision.** Fourteen faults are limits. Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
+**Decision.** Fifteen faults are limits. Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
 
 ## The problem
 
@@ -82,6 +82,8 @@ An idea that only narrows a limit was not built, since it adds a mechanism and l
 | Give each copy a lease, which a DELETE waits out | A copy whose lease has ended is in the first row. |
 | Send the message although its key was used | That breaks the promise for which keys exist. |
 | Read the log while a busy copy pauses | It would shorten one cause of WA56, and leave the outage. |
+
+What is left of [WA54](bugs/WA54.md) has the same cause: a gateway that cannot write its log must either stop all reading, or take an answer of which no copy will know.
 
 **[KN8](bugs/KN8.md).** The anchors are down. Or an attacker replays last month, clock and all.
 

@@ -1,4 +1,4 @@
-# KN7. A restore of most of a section that no neighbour can show loses mail that has receipts
+# KN7. A restore of most of a section can lose mail that has receipts, and a drain may not say so
 
 State: limit. Most of it is fixed. [DK1](DK1.md) and [a later attempt](../impossible.md#every-witness-has-forgotten) show that the rest cannot be.
 

@@ -10,7 +10,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-
 ## Limits that can lose mail or answer wrongly
 
 These are not open, since [every attempt at a fix has failed](../impossible.md). Each has a test of the safest answer.
@@ -25,6 +24,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [GS1](GS1.md)
 - [GS2](GS2.md)
 - [WA56](WA56.md)
+- [WA54](WA54.md)
 - [LM5](LM5.md)
 - [WA43](WA43.md)
 

@@ -1,6 +1,6 @@
-# WA54. A restored gateway denies an answer that its program took after the backup
+# WA54. A restored gateway denies an answer that its program took, if that could not be marked in its key log
 
-State: fixed.
+State: limit. It is fixed but for answers whose mark could not be written, as [a gateway that is cut off](../impossible.md#the-program-is-cut-off-and-must-answer) cannot.
 
 **Found by.** The sweep of restores for [LO60](LO60.md).
 
