@@ -124,9 +124,9 @@ func TestTheAnswersOfAJournalAreMarked(t *testing.T) {
 	g.hear(contents{Entries: []entry{e}})
 	check(t, g.journal.adopt(&e))
 	check(t, g.journal.keepAnswer(replyBucket, answerKey(e.Receipt.ID, bob), []byte("{}")))
-	_, err := g.reconciler.sift(map[string]bool{"a": true})
+	_, err := g.keys.reconciler.sift(map[string]bool{"a": true})
 	check(t, err)
-	if due := g.chores.take().answers; len(due) != 1 || !due[answer{e.pair(), e.Receipt.ID, replyKind}] {
+	if due := g.keys.chores.take().answers; len(due) != 1 || !due[answer{e.pair(), e.Receipt.ID, replyKind}] {
 		t.Errorf("marks are due for %v", due)
 	}
 }

@@ -39,7 +39,7 @@ func (g *Gateway) deliveredRecord(ctx context.Context, r *http.Request) (*record
 	if err != nil {
 		return nil, err
 	}
-	if !g.logged(kept) {
+	if !g.keys.logged(kept) {
 		kept.State = pending
 	}
 	if kept.State != delivered {
@@ -65,13 +65,13 @@ func (g *Gateway) aboutAnswer(
 		if err != nil {
 			return err
 		}
-		if e, stage := g.inLog(kept.Key); stage == arrived && kept.Dossier == nil {
-			if err := g.mustSave(g.journal.adopt(&e)); err != nil {
+		if e, stage := g.keys.inLog(kept.Key); stage == arrived && kept.Dossier == nil {
+			if err := g.journal.mustSave(g.journal.adopt(&e)); err != nil {
 				return err
 			}
 		}
-		mark := markOf(g.scope+kept.Key, kept.Receipt.ID, kind)
-		if g.keyLog.keys.hasMark(mark) {
+		mark := markOf(g.keys.scope+kept.Key, kept.Receipt.ID, kind)
+		if g.keys.keyLog.keys.hasMark(mark) {
 			ctx = expired(errNoReceiptYet) // it has come, so one look is enough
 		}
 		err = serve(r.Context(), ctx, w, kept)
@@ -81,7 +81,7 @@ func (g *Gateway) aboutAnswer(
 		if !errors.Is(err, client.ErrNoAnswer) {
 			return err
 		}
-		if g.learnOfCopies(r.Context(), kept.Key); g.keyLog.keys.hasMark(mark) {
+		if g.keys.learnOfCopies(r.Context(), kept.Key); g.keys.keyLog.keys.hasMark(mark) {
 			const text = "the %v has come and has left the mailbox, and only another copy of the gateway's state has it"
 			return problem{fmt.Errorf(text, kind), http.StatusGone}
 		}
@@ -104,7 +104,7 @@ func (g *Gateway) serveConfirmation(ctx, patience context.Context, w http.Respon
 	if errors.Is(err, client.ErrNoAnswer) {
 		w.Header().Set("Lanternet-Reason", "the recipient need not confirm, and by default does so only to allowed senders")
 	}
-	if err = errors.Join(err, g.mustSave(g.journal.keepConfirmation(f))); err == nil {
+	if err = errors.Join(err, g.journal.mustSave(g.journal.keepConfirmation(f))); err == nil {
 		reply(w, http.StatusOK, map[string]any{"id": f.Letter, "confirmed": f.Time})
 	}
 	return err

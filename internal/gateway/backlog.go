@@ -61,7 +61,7 @@ func (g *Gateway) distribute(ctx context.Context, workers int, hand handOver) er
 				if err := g.confirmer.confirmTaken(ctx, letter); err != nil {
 					return err
 				}
-				g.awaitMark(letter, g.scope)
+				g.keys.awaitMark(letter, g.keys.scope)
 				return g.client.Ack(*letter)
 			})
 			if taken {

@@ -24,7 +24,7 @@ func check(t *testing.T, err error) {
 
 // format4 writes a state whose journal has some keys pending, and whose client has a file of its own.
 func format4(t *testing.T, config Config, keys ...string) (salts []uint64) {
-	j, err := openJournal(config.Client.Dir)
+	j, err := openJournal(config.Client.Dir, config.Client.Log)
 	check(t, err)
 	inner := config.Client
 	inner.Dir, inner.Hold = clientDir(inner.Dir), true
@@ -42,7 +42,7 @@ func format4(t *testing.T, config Config, keys ...string) (salts []uint64) {
 }
 
 func (g *Gateway) saltOf(key string) uint64 {
-	if sending, ok := g.sendings.Load(key); ok {
+	if sending, ok := g.sender.sendings.Load(key); ok {
 		return sending.(*client.Sending).Message.Salt
 	}
 	return 0
@@ -76,7 +76,7 @@ func TestAStateOfFormat4(t *testing.T) {
 		file.Envelope = &mail.Envelope{Size: 3 * mail.PartSize}
 		records, _ := g.journal.begin(posted("a", bob, nil), file, posted("b", bob, nil))
 		first := &mail.Message{Stream: stream, After: mail.Position{Number: 14}}
-		left, err := g.skipEnded(queue{mark{stream.Nonce, 10}, records}, first)
+		left, err := g.sender.skipEnded(queue{mark{stream.Nonce, 10}, records}, first)
 		if ended, _ := g.journal.get("file"); err != nil || len(left) != 1 || ended.State != unknown {
 			t.Errorf("%d records are left, and the file is %s: %v", len(left), ended.State, err)
 		}
@@ -89,7 +89,7 @@ func TestEachKeyKeepsItsMessageInAnyBackup(t *testing.T) {
 	g := open(t, config)
 	var moments []string
 	for i := range 4 {
-		check(t, g.submit(posted(fmt.Sprint(i), bob, nil)))
+		check(t, g.sender.submit(posted(fmt.Sprint(i), bob, nil)))
 		moments = append(moments, t.TempDir())
 		check(t, g.journal.db.Update(func(*boltfile.Tx) error { // keeps other writers out
 			return os.CopyFS(moments[i], os.DirFS(config.Client.Dir))
@@ -117,12 +117,12 @@ func TestAnOutcomeThatComesAgainEndsNoOtherKey(t *testing.T) {
 	config := offline(t)
 	for _, key := range []string{"a", "b", "c"} {
 		g := open(t, config)
-		check(t, errors.Join(g.submit(posted(key, bob, nil)), g.Close()))
+		check(t, errors.Join(g.sender.submit(posted(key, bob, nil)), g.Close()))
 	}
 	for range 2 {
 		g := open(t, config)
 		for _, sending := range g.client.Pending()[:2] {
-			g.ended([]client.Outcome{{Message: sending.Message, Err: mail.ErrConflict}})
+			g.sender.ended([]client.Outcome{{Message: sending.Message, Err: mail.ErrConflict}})
 		}
 		if r, _ := g.journal.get("c"); r.State != pending {
 			t.Fatalf("the last key is %s", r.State)
@@ -142,9 +142,9 @@ func TestABodyThatIsNotAsItWasPostedIsNotSent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := offline(t)
 			g, r := open(t, config), &record{Key: "a", To: bob, State: pending, Envelope: &mail.Envelope{Name: "f"}}
-			g.bodies().fill(r, bytes.NewReader(content))
+			g.sender.bodies().fill(r, bytes.NewReader(content))
 			g.journal.begin(r)
-			check(t, errors.Join(g.Close(), harm(g.bodies().path(r.Body))))
+			check(t, errors.Join(g.Close(), harm(g.sender.bodies().path(r.Body))))
 			g = open(t, config)
 			g.expect(t, http.StatusTooManyRequests, "GET")
 			g.call("POST", "http://localhost/v1/messages?wait=0&name=f&to="+bob.String(), string(content), "Idempotency-Key", "a")
@@ -168,7 +168,7 @@ func TestASavedFileGoesOnFromEitherCopyOfItsContent(t *testing.T) {
 				g, target := open(t, config), "http://localhost/v1/messages?wait=0&name=f&to="+bob.String()
 				g.call("POST", target, strings.Repeat("x", 200_000), "Idempotency-Key", "a")
 				salt := g.saltOf("a")
-				bodies, _ := filepath.Glob(g.bodies().path("*"))
+				bodies, _ := filepath.Glob(g.sender.bodies().path("*"))
 				copies, _ := filepath.Glob(filepath.Join(clientDir(config.Client.Dir), "sending", "*"))
 				check(t, errors.Join(g.Close(), harmBody(bodies[0]), harmCopy(copies[0])))
 				switch {
@@ -195,7 +195,7 @@ func TestA202ForAUsedKeyBecomesARefusalAndSendsNothing(t *testing.T) {
 	g := open(t, offline(t))
 	g.expect(t, http.StatusAccepted, "POST", "other")
 	g.hear(receiptOfA)
-	check(t, g.takeBack(bob, g.client.Pending()[0]))
+	check(t, g.sender.takeBack(bob, g.client.Pending()[0]))
 	g.expect(t, http.StatusUnprocessableEntity, "GET")
 	if pending := g.client.Pending(); len(pending) > 0 {
 		t.Errorf("%d messages are still to be sent", len(pending))

@@ -134,14 +134,14 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer cancel()
-	records, err := readBatch(w, r, g.bodies())
+	records, err := readBatch(w, r, g.sender.bodies())
 	if err != nil {
 		return err
 	}
 	var group sync.WaitGroup
 	attempts := make([]attempt, len(records))
 	for i, posted := range records { // at once, so that they share a reading of the log
-		group.Go(func() { attempts[i] = g.prepare(r.Context(), posted) })
+		group.Go(func() { attempts[i] = g.sender.prepare(r.Context(), posted) })
 	}
 	group.Wait()
 	places := map[client.Identity][]int{}
@@ -156,12 +156,12 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 		group.Go(func() {
 			var unsettled []*record // a pending one too, since the call that has begun it may yet refuse it
 			for _, i := range line {
-				g.takeOver(r.Context(), &attempts[i])
+				g.sender.takeOver(r.Context(), &attempts[i])
 				if a := &attempts[i]; a.isNew() || a.isPending() {
 					unsettled = append(unsettled, a.posted)
 				}
 			}
-			err := g.submit(unsettled...)
+			err := g.sender.submit(unsettled...)
 			for _, i := range line {
 				if err != nil {
 					attempts[i].err = err
@@ -179,7 +179,7 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (g *Gateway) resultOf(ctx, patience context.Context, a *attempt) result {
-	kept, err := g.conclude(ctx, patience, a)
+	kept, err := g.sender.conclude(ctx, patience, a)
 	if err != nil {
 		return result{statusOf(err), message{Key: a.posted.Key, To: a.posted.To}, err.Error()}
 	}

@@ -21,7 +21,9 @@ func (g *Gateway) end(outcome state) {
 }
 
 // hear has the gateway know what some page says.
-func (g *Gateway) hear(c contents) { g.keyLog.keys.merge(page{Kind: whole, contents: c}, [8]byte{}) }
+func (g *Gateway) hear(c contents) {
+	g.keys.keyLog.keys.merge(page{Kind: whole, contents: c}, [8]byte{})
+}
 
 // The key in these tests is "a", and its content "hello".
 var (
@@ -44,10 +46,10 @@ func (g *Gateway) expect(t *testing.T, status int, method string, content ...str
 // The gateway is a copy, and the original has sent so much since that no member can give a recount.
 func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit(posted("a", bob, []byte("hello")))
-	g.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
-	g.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
-	r, err := g.follow(t.Context(), expired(errNoReceiptYet), "a")
+	g.sender.submit(posted("a", bob, []byte("hello")))
+	g.sender.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
+	g.keys.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
+	r, err := g.sender.follow(t.Context(), expired(errNoReceiptYet), "a")
 	if err != nil || r.State != delivered || r.Contested {
 		t.Errorf("got %+v, %v", r, err)
 	}
@@ -55,7 +57,7 @@ func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 
 func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit(posted("a", bob, []byte("hello")))
+	g.sender.submit(posted("a", bob, []byte("hello")))
 	g.end(delivered)
 	for i, said := range []contents{claimOfA, receiptOfA} {
 		g.hear(said)
@@ -76,7 +78,7 @@ func TestADeletedKeyIsSpent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := offline(t)
 			g := open(t, config)
-			g.submit(posted("a", bob, []byte("hello")))
+			g.sender.submit(posted("a", bob, []byte("hello")))
 			g.end(delivered)
 			remove(g)
 			g.Close()
@@ -84,7 +86,7 @@ func TestADeletedKeyIsSpent(t *testing.T) {
 			g.expect(t, http.StatusUnprocessableEntity, "POST", "hello")
 			g.expect(t, http.StatusUnprocessableEntity, "POST", "other")
 			g.expect(t, http.StatusNotFound, "GET")
-			g.submit(posted("a", bob, []byte("hello"))) // as a repeat does that the deletion has overtaken
+			g.sender.submit(posted("a", bob, []byte("hello"))) // as a repeat does that the deletion has overtaken
 			if sent := g.client.Sent(bob); sent != 1 {
 				t.Errorf("%d messages were sent", sent)
 			}
@@ -95,9 +97,9 @@ func TestADeletedKeyIsSpent(t *testing.T) {
 func TestARefusedKey(t *testing.T) {
 	refusing := func(t *testing.T) *Gateway {
 		g := open(t, offline(t))
-		g.keyLog.refused[0].Store(true)
+		g.keys.keyLog.refused[0].Store(true)
 		g.expect(t, http.StatusTooManyRequests, "POST", "hello")
-		g.keyLog.refused[0].Store(false)
+		g.keys.keyLog.refused[0].Store(false)
 		return g
 	}
 	t.Run("IsFreeForOtherContent", func(t *testing.T) { refusing(t).expect(t, http.StatusAccepted, "POST", "other") })
@@ -109,7 +111,7 @@ func TestARefusedKey(t *testing.T) {
 	t.Run("MayHaveBeenUsedByAnotherCopy", func(t *testing.T) {
 		for status, said := range map[int]contents{410: claimOfA, 200: receiptOfA, 404: deletedA} {
 			g := refusing(t)
-			g.reread = func(context.Context) error { g.hear(said); return nil }
+			g.keys.reread = func(context.Context) error { g.hear(said); return nil }
 			g.expect(t, status, "GET")
 		}
 	})
@@ -117,15 +119,15 @@ func TestARefusedKey(t *testing.T) {
 
 func TestAFullLogIsReadBeforeAKeyIsRefused(t *testing.T) {
 	g := open(t, offline(t))
-	g.keyLog.refused[0].Store(true)
-	g.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
+	g.keys.keyLog.refused[0].Store(true)
+	g.keys.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
 	g.expect(t, http.StatusOK, "POST", "hello")
 }
 
 // The deletion waits for a network that there is not.
 func TestAGatewayThatStopsGivesAWaitingCallerNoAnswer(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit(posted("a", bob, []byte("hello")))
+	g.sender.submit(posted("a", bob, []byte("hello")))
 	g.end(delivered)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -36,7 +36,7 @@ func endedTerms(n *chain.Network) (count uint64) {
 }
 
 // renew has lapsed receipts renewed. It leaves those whose stamps have ended, unless the members deny them a seal.
-func (g *Gateway) renew(ctx context.Context, n *chain.Network, lapsed []*keptReceipt) (sealing, renewing error) {
+func (s *stamper) renew(ctx context.Context, n *chain.Network, lapsed []*keptReceipt) (sealing, renewing error) {
 	var due, ended []*client.Dossier
 	for _, kept := range lapsed {
 		if d := kept.dossier; stampHasEnded(n, d) && !d.NeedsStamp(n) {
@@ -45,28 +45,28 @@ func (g *Gateway) renew(ctx context.Context, n *chain.Network, lapsed []*keptRec
 			due = append(due, d)
 		}
 	}
-	sealing = g.client.Stamp(ctx, ended...)
-	n = g.network()
+	sealing = s.client.Stamp(ctx, ended...)
+	n = s.network()
 	for _, d := range ended {
 		if sealing == nil && stampHasEnded(n, d) {
 			due = append(due, d)
 		}
 	}
-	return sealing, g.client.Renew(ctx, due...)
+	return sealing, s.client.Renew(ctx, due...)
 }
 
 // sealedFormer returns the receipt that a record had before its renewal, if the seal has come after all, or else nil.
-func (g *Gateway) sealedFormer(ctx context.Context, r *record) *client.Dossier {
+func (s *stamper) sealedFormer(ctx context.Context, r *record) *client.Dossier {
 	if r.Former == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, closingTime)
 	defer cancel()
 	former, err := client.ParseDossier(r.Former)
-	if err != nil || g.client.Stamp(ctx, former) != nil {
+	if err != nil || s.client.Stamp(ctx, former) != nil {
 		return nil
 	}
-	if finding, err := former.Verify(g.network()); err != nil || !finding.Sealed {
+	if finding, err := former.Verify(s.network()); err != nil || !finding.Sealed {
 		return nil
 	}
 	return former

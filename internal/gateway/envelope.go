@@ -62,7 +62,7 @@ func restorePlus(mediaType string) string {
 // bodies is the directory that has the contents of the pending records, if they are too large for the journal.
 type bodies string
 
-func (g *Gateway) bodies() bodies { return bodies(filepath.Join(g.config.Client.Dir, "bodies")) }
+func (s *sender) bodies() bodies { return bodies(filepath.Join(s.config.Client.Dir, "bodies")) }
 
 func (b bodies) path(name string) string { return filepath.Join(string(b), name) }
 
@@ -148,19 +148,19 @@ func (b bodies) sweep(queues map[address.Address]queue) {
 }
 
 // dropBody removes a body, unless the key's record is pending with it. One that is left is swept at the next start.
-func (g *Gateway) dropBody(key, body string) {
+func (s *sender) dropBody(key, body string) {
 	if body == "" {
 		return
 	}
-	r, err := g.journal.get(key)
+	r, err := s.journal.get(key)
 	gone := errors.Is(err, errNoSuchKey) || errors.Is(err, errSpent)
 	if gone || err == nil && r.Body != body {
-		_ = os.Remove(g.bodies().path(body))
+		_ = os.Remove(s.bodies().path(body))
 	}
 }
 
 // mend sees to it that the client has a restored file's content. A backup may have only the body, or only that copy.
-func (g *Gateway) mend(r *record, sending *client.Sending) error {
+func (s *sender) mend(r *record, sending *client.Sending) error {
 	flaw := sending.Intact()
 	if flaw == nil {
 		return nil
@@ -168,7 +168,7 @@ func (g *Gateway) mend(r *record, sending *client.Sending) error {
 	if r.Body == "" {
 		return sending.Mend(bytes.NewReader(r.Content))
 	}
-	body, err := g.bodies().open(r)
+	body, err := s.bodies().open(r)
 	if errors.Is(err, errBodyLost) {
 		return flaw
 	} else if err != nil {
@@ -179,36 +179,36 @@ func (g *Gateway) mend(r *record, sending *client.Sending) error {
 }
 
 // queue gives the client a record's message.
-func (g *Gateway) queue(ctx context.Context, r *record) (*client.Sending, error) {
-	sending, err := g.queueContent(ctx, r)
+func (s *sender) queue(ctx context.Context, r *record) (*client.Sending, error) {
+	sending, err := s.queueContent(ctx, r)
 	if err == nil {
-		g.salts.Store(r.Key, sending.Message.Salt)
+		s.salts.Store(r.Key, sending.Message.Salt)
 	}
 	return sending, err
 }
 
-func (g *Gateway) queueContent(ctx context.Context, r *record) (*client.Sending, error) {
+func (s *sender) queueContent(ctx context.Context, r *record) (*client.Sending, error) {
 	switch {
 	case r.Envelope == nil:
-		return g.client.Queue(ctx, r.To, r.Content)
+		return s.client.Queue(ctx, r.To, r.Content)
 	case r.Body == "":
-		return g.client.QueuePost(ctx, r.To, *r.Envelope, bytes.NewReader(r.Content))
+		return s.client.QueuePost(ctx, r.To, *r.Envelope, bytes.NewReader(r.Content))
 	}
-	body, err := g.bodies().open(r)
+	body, err := s.bodies().open(r)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	// The digest has been checked, so the client need not watch the file for a writer.
-	return g.client.QueuePost(ctx, r.To, *r.Envelope, struct{ io.Reader }{body})
+	return s.client.QueuePost(ctx, r.To, *r.Envelope, struct{ io.Reader }{body})
 }
 
 // dossierOf returns an outcome's receipt, if that is for a record's message. All the client's work waits while a
 // message is encrypted again. So one that this run has signed is known by its salt, and a file by its envelope, which
 // has its size and the millisecond of its post.
-func (g *Gateway) dossierOf(r *record, outcome *client.Outcome) (*client.Dossier, error) {
-	config := &g.config.Client
-	salt, _ := g.salts.Load(r.Key)
+func (s *sender) dossierOf(r *record, outcome *client.Outcome) (*client.Dossier, error) {
+	config := &s.config.Client
+	salt, _ := s.salts.Load(r.Key)
 	receipted := outcome.Err == nil && outcome.Delivery.Receipt.Message == outcome.Message.Position(config.Network)
 	if receipted && salt == outcome.Message.Salt {
 		d := outcome.Delivery.Dossier()

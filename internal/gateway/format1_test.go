@@ -65,7 +65,7 @@ func editJournal(t *testing.T, config Config, edit func(*boltfile.Tx)) {
 func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
-	g.submit(posted("pending", bob, nil))
+	g.sender.submit(posted("pending", bob, nil))
 	g.Close()
 	editJournal(t, config, func(tx *boltfile.Tx) {
 		tx.Bucket(formatBucket).Delete(formatBucket)

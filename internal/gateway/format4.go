@@ -24,7 +24,7 @@ func (j *journal) markUnited() error {
 
 // skipEnded ends the records at the front of a queue whose messages a newer client has forgotten, and returns the rest.
 // The log has their outcomes. They are those between the last outcome and the first message that the client has.
-func (g *Gateway) skipEnded(q queue, first *mail.Message) ([]*record, error) {
+func (s *sender) skipEnded(q queue, first *mail.Message) ([]*record, error) {
 	var number uint64
 	if q.lastEnded.Nonce == first.Stream.Nonce {
 		number = q.lastEnded.Number
@@ -41,5 +41,5 @@ func (g *Gateway) skipEnded(q queue, first *mail.Message) ([]*record, error) {
 		last := mail.Message{Stream: first.Stream, After: mail.Position{Number: number - 1}}
 		outcomes = append(outcomes, client.Outcome{Message: last, Err: errEndedInBackup})
 	}
-	return q.records[len(outcomes):], g.journal.end(outcomes, g.settle)
+	return q.records[len(outcomes):], s.journal.end(outcomes, s.settle)
 }

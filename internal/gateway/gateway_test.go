@@ -38,7 +38,7 @@ func open(t *testing.T, config Config) *Gateway {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { g.Close() })
-	g.reread = func(context.Context) error { return nil } // there is no network to have other keys
+	g.keys.reread = func(context.Context) error { return nil } // there is no network to have other keys
 	return g
 }
 
@@ -91,17 +91,17 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
 	for _, key := range []string{"ended", "held"} {
-		if err := g.submit(posted(key, bob, []byte("the same"))); err != nil {
+		if err := g.sender.submit(posted(key, bob, []byte("the same"))); err != nil {
 			t.Fatal(err)
 		}
 	}
 	first := []client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}}
-	g.ended(first)
+	g.sender.ended(first)
 	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending})
 	g.Close()
 
 	g = open(t, config)
-	g.ended(first)
+	g.sender.ended(first)
 	if sent := g.client.Sent(bob); sent != 3 {
 		t.Errorf("%d messages were sent, want 3", sent)
 	}
@@ -114,10 +114,10 @@ func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
 
 func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit(posted("a", bob, []byte("hello")))
+	g.sender.submit(posted("a", bob, []byte("hello")))
 	outcome := client.Outcome{Message: g.client.Pending()[0].Message}
 	outcome.Delivery.Receipt.Attestation.Stream = outcome.Message.Stream
-	g.ended([]client.Outcome{outcome})
+	g.sender.ended([]client.Outcome{outcome})
 	if r, _ := g.journal.get("a"); r.State != unknown || r.Receipt != nil {
 		t.Errorf("got %+v", r)
 	}
@@ -132,7 +132,7 @@ func TestHalfADirectoryIsRefused(t *testing.T) {
 				format4(t, config, "a")
 			} else {
 				g := open(t, config)
-				check(t, errors.Join(g.submit(posted("a", bob, nil)), g.Close()))
+				check(t, errors.Join(g.sender.submit(posted("a", bob, nil)), g.Close()))
 			}
 			refusedWithout(t, config, lost)
 		}
@@ -150,7 +150,7 @@ func refusedWithout(t *testing.T, config Config, lost string) {
 func TestAJournalAloneBecomesAWholeDirectory(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
-	check(t, g.submit(posted("a", bob, nil)))
+	check(t, g.sender.submit(posted("a", bob, nil)))
 	salt := g.saltOf("a")
 	check(t, errors.Join(g.Close(), os.RemoveAll(clientDir(config.Client.Dir))))
 	if g = open(t, config); g.saltOf("a") != salt {

@@ -40,7 +40,7 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) error {
 
 // checkReady says why no new message could leave now, whoever its recipient.
 func (g *Gateway) checkReady() error {
-	if g.keyLog.isFull() {
+	if g.keys.keyLog.isFull() {
 		return errLogFull
 	}
 	if err := g.checkLogReadable(); err != nil || !g.config.sharesLog() {
@@ -51,7 +51,7 @@ func (g *Gateway) checkReady() error {
 
 // checkLogReadable says why no reading of the key log could end now.
 func (g *Gateway) checkLogReadable() error {
-	if why := g.keyLog.unreadable.Load(); why != nil {
+	if why := g.keys.keyLog.unreadable.Load(); why != nil {
 		return *why
 	}
 	if g.config.sharesLog() {
@@ -73,7 +73,7 @@ func (g *Gateway) checkSection() error {
 }
 
 func (g *Gateway) countSection() error {
-	ctx, cancel := context.WithTimeout(g.keeping, readyTime)
+	ctx, cancel := context.WithTimeout(g.keys.keeping, readyTime)
 	defer cancel()
 	switch count, err := g.client.Headcount(ctx, g.Identity().Address()); {
 	case err != nil:
@@ -82,7 +82,7 @@ func (g *Gateway) countSection() error {
 		return fmt.Errorf("the gateway's section has no quorum: %v", count)
 	}
 	// A ping needs no pass. Only a question about the mailbox shows that members refuse those, as for a wrong clock.
-	asking, done := context.WithTimeout(g.keeping, readyTime)
+	asking, done := context.WithTimeout(g.keys.keeping, readyTime)
 	defer done()
 	if _, err := g.client.Devices(asking); err != nil {
 		return fmt.Errorf("the gateway's section does not serve it: %w", err)

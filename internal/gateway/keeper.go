@@ -50,12 +50,12 @@ func splitScope(scoped string) (scope, key string) {
 type held struct {
 	record  *record
 	sending *client.Sending
-	owner   *Gateway
+	owner   *sender
 }
 
 // chores are what is yet to be settled with the log.
 type chores struct {
-	joined    []*Gateway // whose journals may be ahead of the log
+	joined    []*keyView // whose journals may be ahead of the log
 	held      []held     // in order for each recipient
 	receipts  []entry
 	deletions []string
@@ -141,7 +141,7 @@ func (k *keeper) rest(undecided bool) error {
 }
 
 // catchUp tells the log what only the journals of some identities know.
-func (k *keeper) catchUp(joined []*Gateway) error {
+func (k *keeper) catchUp(joined []*keyView) error {
 	if len(joined) == 0 {
 		return nil
 	}
@@ -151,8 +151,8 @@ func (k *keeper) catchUp(joined []*Gateway) error {
 		byScope[scope] = append(byScope[scope], e)
 	}
 	ahead := &chores{deletions: k.keyLog.former.doubted(keys)}
-	for _, g := range joined {
-		if err := g.ahead(byScope[g.scope], ahead); err != nil {
+	for _, v := range joined {
+		if err := v.ahead(byScope[v.scope], ahead); err != nil {
 			return err
 		}
 	}
@@ -174,7 +174,7 @@ func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
 	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
 	offers := make([]offer, len(c.held))
 	for i, h := range c.held {
-		offers[i].entry = h.owner.entry(h.record)
+		offers[i].entry = h.owner.keys.entry(h.record)
 		offers[i].Salt, offers[i].Place = h.sending.Message.Salt, placeOf(h.sending, h.record.Envelope)
 	}
 	verdicts, err := k.keyLog.settle(k.keeping, offers, c.asked)

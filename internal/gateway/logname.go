@@ -103,7 +103,7 @@ func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Sec
 	}
 	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
 		secret = name.search(g.config.Client.Secret)
-		if err := cmp.Or(g.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
+		if err := cmp.Or(g.journal.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
 			return nil, err
 		}
 	}
@@ -112,25 +112,25 @@ func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Sec
 
 // keepOwnLog gives the log its clients, which have no directories, and runs its keeper.
 func (g *Gateway) keepOwnLog(name logName) error {
-	secret, err := g.findLog(g.keeping, name)
+	secret, err := g.findLog(g.keys.keeping, name)
 	if err != nil {
 		return err
 	}
 	config := client.Config{Network: g.config.Client.Network, Secret: secret, Beside: g.client, Log: g.log}
-	config.Undated, config.RolledBack = true, g.keyLog.noteRollback
+	config.Undated, config.RolledBack = true, g.keys.keyLog.noteRollback
 	config.Reader = client.Sole // every copy of the gateway reads the whole log, and acknowledges for all
 	writers := newLogWriters(&config, &g.config.Client)
 	if err := writers[0].open(); err != nil {
 		return err
 	}
 	reader := &logWriter{config: &config, secret: writers[0].secret} // which only reads, and only after a rollback
-	g.keyLog.reader = writers[0].client
-	g.keyLog.newReader = func() (pageReader, error) {
+	g.keys.keyLog.reader = writers[0].client
+	g.keys.keyLog.newReader = func() (pageReader, error) {
 		err := cmp.Or(reader.close(), reader.open())
 		return reader.client, err
 	}
 	for i := range writers {
-		g.keyLog.writers[i] = &writers[i]
+		g.keys.keyLog.writers[i] = &writers[i]
 	}
-	return errors.Join(g.keepKeys(), reader.close(), writers.close())
+	return errors.Join(g.keys.keepKeys(), reader.close(), writers.close())
 }

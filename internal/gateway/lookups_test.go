@@ -27,7 +27,7 @@ func TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted(t *testing.T) {
 	for _, c := range callsAboutA {
 		g := open(t, offline(t))
 		g.hear(receiptOfA)
-		g.reread = func(context.Context) error { g.hear(deletedA); return nil }
+		g.keys.reread = func(context.Context) error { g.hear(deletedA); return nil }
 		var headers []string
 		if c.body == "hello" {
 			headers = []string{"Idempotency-Key", "a"}
@@ -49,7 +49,7 @@ func TestAGatewayThatIsCutOffGivesAReceiptUntilItHearsOfTheDeletion(t *testing.T
 	g, through := open(t, offline(t)), make(chan struct{})
 	g.hear(receiptOfA)
 	var readings atomic.Int32
-	g.reread = func(context.Context) error {
+	g.keys.reread = func(context.Context) error {
 		readings.Add(1)
 		<-through
 		g.hear(deletedA)
@@ -61,7 +61,7 @@ func TestAGatewayThatIsCutOffGivesAReceiptUntilItHearsOfTheDeletion(t *testing.T
 		t.Errorf("%d calls have waited for a reading", count)
 	}
 	close(through)
-	for g.overdue.Load() > 0 {
+	for g.keys.overdue.Load() > 0 {
 		check(t, pause(t.Context(), firstPause))
 	}
 	g.expect(t, http.StatusNotFound, "GET")
@@ -75,8 +75,8 @@ func TestAGetThatIsNotToWaitSaysThatTheLogCannotBeRead(t *testing.T) {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
 			g := open(t, offline(t))
-			g.reread = g.awaitReading
-			g.keyLog.unreadable.Store(new(errors.New("no node answers")))
+			g.keys.reread = g.keys.awaitReading
+			g.keys.keyLog.unreadable.Store(new(errors.New("no node answers")))
 			got := g.call("GET", "http://localhost/v1/messages/"+path+"?wait=0", "")
 			if got.Code != http.StatusServiceUnavailable {
 				t.Errorf("got %d: %s", got.Code, got.Body)
@@ -93,10 +93,10 @@ func TestAWaitOutlastsAMessageThatTheClientLacks(t *testing.T) {
 			check(t, err)
 		},
 		"IsSignedAnew": func(t *testing.T, g *Gateway) {
-			check(t, g.submit(posted("a", bob, []byte("hello"))))
+			check(t, g.sender.submit(posted("a", bob, []byte("hello"))))
 			first := g.client.Pending()[0]
 			takenBack := make(chan error, 1)
-			time.AfterFunc(firstPause, func() { takenBack <- g.takeBack(bob, first) })
+			time.AfterFunc(firstPause, func() { takenBack <- g.sender.takeBack(bob, first) })
 			t.Cleanup(func() { check(t, <-takenBack) })
 		},
 	} {
@@ -105,7 +105,7 @@ func TestAWaitOutlastsAMessageThatTheClientLacks(t *testing.T) {
 			prepare(t, g)
 			patience, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(5*firstPause, cancel)
-			r, err := g.await(patience, "a")
+			r, err := g.sender.await(patience, "a")
 			check(t, err)
 			if patience.Err() == nil || r.State != pending || strings.Contains(r.Reason, "withdrawn") {
 				t.Errorf("the wait ends with %v, as %s: %s", patience.Err(), r.State, r.Reason)
@@ -136,7 +136,7 @@ func TestAGatewayThatCannotWriteItsLogIsNotReady(t *testing.T) {
 		time.Sleep(defaultWait + time.Second)
 		if why := u.log.unreadable.Load(); why == nil {
 			t.Error("it gives no reason")
-		} else if err := (&Gateway{keeper: &keeper{keyLog: u.log}}).checkReady(); !errors.Is(err, errLogUnwritten) {
+		} else if err := (&Gateway{keys: &keyView{keeper: &keeper{keyLog: u.log}}}).checkReady(); !errors.Is(err, errLogUnwritten) {
 			t.Errorf("its readiness is %v", err)
 		}
 		close(page)
@@ -152,11 +152,11 @@ func TestAGatewayThatRestartsInAnOutageGivesItsReceipts(t *testing.T) {
 		config := offline(t)
 		g := open(t, config)
 		g.expect(t, http.StatusAccepted, "POST", "hello")
-		g.ended([]client.Outcome{receiptFor(config, g.client.Pending()[0])})
+		g.sender.ended([]client.Outcome{receiptFor(config, g.client.Pending()[0])})
 		g.hear(said)
 		check(t, g.Close())
 		g = open(t, config)
-		g.reread = func(context.Context) error { return problem{errLogUnread, http.StatusServiceUnavailable} }
+		g.keys.reread = func(context.Context) error { return problem{errLogUnread, http.StatusServiceUnavailable} }
 		g.expect(t, want, "GET")
 		g.expect(t, want, "POST", "hello")
 	}

@@ -42,7 +42,7 @@ func checkStorable(t *testing.T, j *journal, r *record) {
 }
 
 func fuzzedJournal(f *testing.F) *journal {
-	j, err := openJournal(f.TempDir())
+	j, err := openJournal(f.TempDir(), nil)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -112,7 +112,7 @@ var keyCalls = map[[2]string]int{
 func TestEveryKeyCanBeNamedInAPath(t *testing.T) {
 	g := open(t, offline(t))
 	for _, key := range []string{"/", "//", "/.", "/..", "/receipt", "+", "a/"} {
-		g.submit(posted(key, bob, nil))
+		g.sender.submit(posted(key, bob, nil))
 		for call, want := range keyCalls {
 			if got := g.call(call[0], "http://localhost/v1/messages/"+url.PathEscape(key)+call[1], ""); got.Code != want {
 				t.Errorf("%s of the key %s gives %d", call, key, got.Code)
@@ -127,7 +127,7 @@ func TestEveryKeyCanBeNamedInAPath(t *testing.T) {
 func TestNoPathNamesAnotherIdentitysKey(t *testing.T) {
 	g, key := open(t, offline(t)), scopeOf(bob)+"a"
 	g.hear(contents{Entries: []entry{{Key: key, Receipt: &receipt{}}}})
-	g.stop(errors.New("no node answers")) // which spares a deletion the wait for one
+	g.keys.stop(errors.New("no node answers")) // which spares a deletion the wait for one
 	for call := range keyCalls {
 		if got := g.call(call[0], "http://localhost/v1/messages/"+url.PathEscape(key)+call[1], ""); got.Code != http.StatusNotFound {
 			t.Errorf("%s gives %d", call, got.Code)

@@ -158,7 +158,7 @@ func (g *Gateway) awaitListing(ctx context.Context) {
 func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *client.Letter) error) error {
 	for letter, err := range g.client.Receive(ctx) {
 		if err == nil {
-			err = g.keepAnswer(ctx, &letter)
+			err = g.keys.keepAnswer(ctx, &letter)
 		}
 		if err == nil && !g.backlog.gone.has(&letter) {
 			g.metrics.held.Inc()

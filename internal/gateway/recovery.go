@@ -90,49 +90,50 @@ func coveredBy(d *client.Delivery, claims []entry) (covered []entry) {
 }
 
 // placedClaims returns the identity's claims that name their messages.
-func (g *Gateway) placedClaims() []entry {
-	return slices.DeleteFunc(g.keyLog.keys.claimsUpTo(math.MaxUint64).Entries, func(e entry) bool {
+func (v *keyView) placedClaims() []entry {
+	return slices.DeleteFunc(v.keyLog.keys.claimsUpTo(math.MaxUint64).Entries, func(e entry) bool {
 		scope, _ := splitScope(e.Key)
-		return scope != g.scope || e.Place == nil || e.Place.isFile()
+		return scope != v.scope || e.Place == nil || e.Place.isFile()
 	})
 }
 
 // recoverReceipt gives the log a claimed key's receipt, if the section shows one. Otherwise the key stays unknown.
-func (g *Gateway) recoverReceipt(ctx context.Context, key string) error {
-	e, stage := g.inLog(key)
+func (v *keyView) recoverReceipt(ctx context.Context, key string) error {
+	e, stage := v.inLog(key)
 	if stage != claimed || e.Place == nil || e.Place.isFile() {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
-	stream := mail.Stream{Sender: quorum.PublicKey(g.Identity()), Recipient: e.To.Address(), Nonce: e.Place.Stream}
-	delivery, none := g.client.ReceiptFrom(asking, stream, e.Place.Position.Number)
+	sender := quorum.PublicKey(v.client.Identity())
+	stream := mail.Stream{Sender: sender, Recipient: e.To.Address(), Nonce: e.Place.Stream}
+	delivery, none := v.client.ReceiptFrom(asking, stream, e.Place.Position.Number)
 	if none != nil {
 		return context.Cause(ctx)
 	}
-	if err := g.reread(ctx); err != nil { // a copy that runs may have gone on
+	if err := v.reread(ctx); err != nil { // a copy that runs may have gone on
 		return err
 	}
-	covered := coveredBy(&delivery, g.placedClaims())
-	return g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.receipts = append(c.receipts, covered...) }))
+	covered := coveredBy(&delivery, v.placedClaims())
+	return v.awaitKeys(ctx, v.chores.add(func(c *chores) { c.receipts = append(c.receipts, covered...) }))
 }
 
 // recoverAll does that at the start for the keys that only the log has, since their receipts expire within hours.
-func (g *Gateway) recoverAll(ctx context.Context) error {
-	if err := g.awaitKeys(ctx, g.chores.add(func(*chores) {})); err != nil {
+func (v *keyView) recoverAll(ctx context.Context) error {
+	if err := v.awaitKeys(ctx, v.chores.add(func(*chores) {})); err != nil {
 		return err
 	}
-	claims, ended := g.placedClaims(), map[[8]byte]bool{}
+	claims, ended := v.placedClaims(), map[[8]byte]bool{}
 	slices.SortFunc(claims, func(a, b entry) int { return cmp.Compare(a.Place.Position.Number, b.Place.Position.Number) })
 	for _, e := range claims {
 		_, key := splitScope(e.Key)
-		if r, err := g.journal.get(key); ended[e.Place.Stream] || err == nil && r.State == pending {
+		if r, err := v.journal.get(key); ended[e.Place.Stream] || err == nil && r.State == pending {
 			continue
 		}
-		if err := g.recoverReceipt(ctx, key); err != nil {
+		if err := v.recoverReceipt(ctx, key); err != nil {
 			return err
 		}
-		_, stage := g.inLog(key)
+		_, stage := v.inLog(key)
 		ended[e.Place.Stream] = stage == claimed
 	}
 	return nil

@@ -34,7 +34,7 @@ func TestAReceiptCoversOnlyTheClaimsThatLeadToIt(t *testing.T) {
 // A claim leads a copy to the section's receipt, but that expires.
 func TestNoDeliveryIsToldOnTheStrengthOfItsClaim(t *testing.T) {
 	g := open(t, offline(t))
-	g.submit(posted("a", bob, []byte("hello")))
+	g.sender.submit(posted("a", bob, []byte("hello")))
 	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) {
 		r.State, r.Receipt = delivered, &receipt{ID: quorum.Hash{1}}
 	})
@@ -45,7 +45,7 @@ func TestNoDeliveryIsToldOnTheStrengthOfItsClaim(t *testing.T) {
 func TestARunsHashesLastAsLongAsAnyOfItsRecords(t *testing.T) {
 	g, keys, later := open(t, offline(t)), []string{"a", "b"}, []quorum.Hash{{2}, {3}}
 	for i, key := range keys {
-		g.submit(posted(key, bob, nil))
+		g.sender.submit(posted(key, bob, nil))
 		g.journal.end([]client.Outcome{{Message: g.client.Pending()[i].Message}}, func(r *record, _ *client.Outcome) {
 			signed := &mail.Receipt{Message: mail.Position{Number: uint64(i + 1)}, Later: later[i:]}
 			signed.Attestation.Position.Number = 3

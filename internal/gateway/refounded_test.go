@@ -60,7 +60,7 @@ func TestAGatewayThatMayLackClaimsWaitsAfterARefoundingAndIsNotReady(t *testing.
 			done := make(chan error)
 			go func() { done <- other.refresh(u.ctx) }()
 			time.Sleep(time.Minute)
-			g := &Gateway{keeper: &keeper{keyLog: other}}
+			g := &Gateway{keys: &keyView{keeper: &keeper{keyLog: other}}}
 			if err := g.checkReady(); !errors.Is(err, errLogUnread) {
 				t.Errorf("its readiness is %v", err)
 			}

@@ -22,7 +22,7 @@ func withAFileOnItsWay(t *testing.T) *Gateway {
 func TestNoKeyIsCalledRefusedWithoutAReadingOfTheLog(t *testing.T) {
 	t.Parallel()
 	g := withAFileOnItsWay(t)
-	g.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
+	g.keys.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
 	g.expect(t, http.StatusOK, "POST", "hello")
 }
 
@@ -40,11 +40,11 @@ func TestPostsBehindAFileWaitSideBySide(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	if len(g.turns.all) > 0 {
+	if len(g.sender.turns.all) > 0 {
 		t.Error("a turn that nobody uses is kept")
 	}
 	for i := range 1000 { // each would wait for ever if it shared another's
-		defer g.turns.take(client.Identity{byte(i), byte(i >> 8)})()
+		defer g.sender.turns.take(client.Identity{byte(i), byte(i >> 8)})()
 	}
 }
 

@@ -15,16 +15,16 @@ import (
 var lapsedBucket = []byte("lapsed")
 
 // keepRenewing serves that queue until ctx ends.
-func (g *Gateway) keepRenewing(ctx context.Context) {
+func (s *stamper) keepRenewing(ctx context.Context) {
 	for ctx.Err() == nil {
-		switch count, err := g.renewBatch(ctx); {
+		switch count, err := s.renewBatch(ctx); {
 		case ctx.Err() != nil:
 		case err != nil:
-			g.log.Warn("some receipts have no stamp, and could not be renewed", "reason", err)
+			s.log.Warn("some receipts have no stamp, and could not be renewed", "reason", err)
 			_ = pause(ctx, stampEvery) // the loop sees the end
 		case count == 0:
 			select {
-			case <-g.lapsed:
+			case <-s.lapsed:
 			case <-ctx.Done():
 			}
 		}
@@ -32,16 +32,16 @@ func (g *Gateway) keepRenewing(ctx context.Context) {
 }
 
 // renewBatch returns how many places it has dealt with.
-func (g *Gateway) renewBatch(ctx context.Context) (count int, err error) {
-	n := g.network()
-	places, receipts, err := g.journal.queued(lapsedBucket)
+func (s *stamper) renewBatch(ctx context.Context) (count int, err error) {
+	n := s.network()
+	places, receipts, err := s.journal.queued(lapsedBucket)
 	if err != nil || len(places) == 0 {
 		return 0, err
 	}
 	receipts = slices.DeleteFunc(receipts, func(kept keptReceipt) bool { return isWhole(n, kept.dossier) })
 	ctx, cancel := context.WithTimeout(ctx, batchTime)
 	defer cancel()
-	stamping := g.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool {
+	stamping := s.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool {
 		return !hasExpired(n, d) || !d.NeedsStamp(n) // Founders can be asked at any time.
 	})...)
 	var lapsed []*keptReceipt
@@ -50,7 +50,7 @@ func (g *Gateway) renewBatch(ctx context.Context) (count int, err error) {
 			lapsed = append(lapsed, &receipts[i])
 		}
 	}
-	sealing, renewing := g.renew(ctx, n, lapsed)
+	sealing, renewing := s.renew(ctx, n, lapsed)
 	unanswered := ctx.Err() != nil || sealing != nil || errors.Is(renewing, context.DeadlineExceeded)
 	err = errors.Join(stamping, sealing, renewing)
 	for i, kept := range receipts {
@@ -59,5 +59,5 @@ func (g *Gateway) renewBatch(ctx context.Context) (count int, err error) {
 			receipts[i].next = lapsedBucket
 		}
 	}
-	return len(places), errors.Join(err, g.mustSave(g.journal.keepStamps(n, lapsedBucket, places, receipts)))
+	return len(places), errors.Join(err, s.journal.mustSave(s.journal.keepStamps(n, lapsedBucket, places, receipts)))
 }

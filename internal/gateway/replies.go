@@ -78,7 +78,7 @@ func (g *Gateway) serveReply(ctx, patience context.Context, w http.ResponseWrite
 	if kept != nil && (errors.Is(err, client.ErrNoAnswer) || err == nil) && letter.ID() != kept.ID {
 		return problem{fmt.Errorf("the reply %v was a file, and has left the mailbox", kept.ID), http.StatusGone}
 	}
-	if err := errors.Join(err, g.mustSave(g.journal.keepReply(&letter))); err != nil {
+	if err := errors.Join(err, g.journal.mustSave(g.journal.keepReply(&letter))); err != nil {
 		return err
 	}
 	event, _, err := encodeLetter(&letter, time.Now())

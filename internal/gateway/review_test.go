@@ -13,7 +13,7 @@ func TestAReviewCoversAllReceiptsAndHoldsUpNoNewOne(t *testing.T) {
 	const kept = 3*stampBatch + 7
 	config, judged := offline(t), map[string]bool{}
 	for batch := range 5 {
-		j, err := openJournal(config.Client.Dir)
+		j, err := openJournal(config.Client.Dir, config.Client.Log)
 		check(t, err)
 		check(t, j.db.Update(func(tx *boltfile.Tx) (err error) {
 			for i := 0; i < kept && batch == 0; i++ {

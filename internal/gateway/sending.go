@@ -25,37 +25,37 @@ func (a *attempt) isPending() bool {
 func (a *attempt) matches(r *record) bool { return r.To == a.posted.To && r.Digest == a.posted.Digest }
 
 // send sends a message unless its key has been used, and waits for the key's outcome until patience ends.
-func (g *Gateway) send(ctx, patience context.Context, posted *record) (*record, error) {
-	a := g.prepare(ctx, posted)
+func (s *sender) send(ctx, patience context.Context, posted *record) (*record, error) {
+	a := s.prepare(ctx, posted)
 	if a.isNew() {
-		if err := g.submit(posted); err != nil {
+		if err := s.submit(posted); err != nil {
 			return nil, err
 		}
 	}
-	r, err := g.conclude(ctx, patience, &a)
+	r, err := s.conclude(ctx, patience, &a)
 	if err != nil || r.State != unknown {
 		return r, err
 	}
 	a.known, a.err = r, nil
-	g.takeOver(ctx, &a)
-	return g.conclude(ctx, patience, &a)
+	s.takeOver(ctx, &a)
+	return s.conclude(ctx, patience, &a)
 }
 
 // prepare looks a message's key up. A new message is saved without a reading of the log, but not refused without one.
-func (g *Gateway) prepare(ctx context.Context, posted *record) attempt {
-	g.learnOfCopies(ctx, posted.Key)
-	r, err := g.current(posted.Key)
-	if !isUnused(r, err) || g.keyLog.isFull() {
-		r, err = g.lookUp(ctx, posted.Key)
+func (s *sender) prepare(ctx context.Context, posted *record) attempt {
+	s.keys.learnOfCopies(ctx, posted.Key)
+	r, err := s.keys.current(posted.Key)
+	if !isUnused(r, err) || s.keys.keyLog.isFull() {
+		r, err = s.keys.lookUp(ctx, posted.Key)
 	}
 	return attempt{posted, r, err}
 }
 
 // conclude waits for the outcome of an attempt, which has been submitted if it is new.
-func (g *Gateway) conclude(ctx, patience context.Context, a *attempt) (*record, error) {
+func (s *sender) conclude(ctx, patience context.Context, a *attempt) (*record, error) {
 	r, err := a.known, a.err
 	if a.isNew() || a.isPending() {
-		r, err = g.follow(ctx, patience, a.posted.Key)
+		r, err = s.follow(ctx, patience, a.posted.Key)
 	}
 	switch {
 	case errors.Is(err, errSpent):
@@ -67,45 +67,45 @@ func (g *Gateway) conclude(ctx, patience context.Context, a *attempt) (*record, 
 }
 
 // submit sends one recipient's messages in order, except those whose keys the journal has already.
-func (g *Gateway) submit(records ...*record) error {
+func (s *sender) submit(records ...*record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	full := g.keyLog.staysFull(g.open)
+	full := s.keys.keyLog.staysFull(s.keys.open)
 	// The wait for the turn counts, so callers behind a file wait side by side.
 	patience, cancel := context.WithTimeoutCause(context.Background(), roomWait, errBacklog)
 	defer cancel()
 	to := records[0].To
-	defer g.turns.take(to)()
-	fresh, err := g.journal.begin(records...)
+	defer s.turns.take(to)()
+	fresh, err := s.journal.begin(records...)
 	switch {
 	case err != nil || len(fresh) == 0:
-		return g.mustSave(err)
+		return s.journal.mustSave(err)
 	case full:
-		return g.mustSave(g.journal.refuseAll(fresh, errLogFull))
-	case len(g.turns.of(to).unsent) > 0:
-		return g.mustSave(g.journal.refuseAll(fresh, errBacklog))
+		return s.journal.mustSave(s.journal.refuseAll(fresh, errLogFull))
+	case len(s.turns.of(to).unsent) > 0:
+		return s.journal.mustSave(s.journal.refuseAll(fresh, errBacklog))
 	}
-	return g.hand(patience, fresh)
+	return s.hand(patience, fresh)
 }
 
 // hand gives the client the end of a recipient's queue, up to maxHanded under one sync.
 // If the client will not have a message, that is refused with all after it, so that a repeat keeps their order.
-func (g *Gateway) hand(patience context.Context, records []*record) error {
+func (s *sender) hand(patience context.Context, records []*record) error {
 	for len(records) > 0 {
-		first, err := g.queue(patience, records[0])
+		first, err := s.queue(patience, records[0])
 		if err != nil {
-			return g.mustSave(g.journal.refuseAll(records, err))
+			return s.journal.mustSave(s.journal.refuseAll(records, err))
 		}
-		handed := []held{{records[0], first, g}}
+		handed := []held{{records[0], first, s}}
 		for _, r := range records[1:min(len(records), maxHanded)] {
-			sending, err := g.queue(expired(errBacklog), r)
+			sending, err := s.queue(expired(errBacklog), r)
 			if err != nil {
 				break // room comes only once those before it are let go
 			}
-			handed = append(handed, held{r, sending, g})
+			handed = append(handed, held{r, sending, s})
 		}
-		if err := g.saveAndWatch(handed); err != nil {
+		if err := s.saveAndWatch(handed); err != nil {
 			return err
 		}
 		records = records[len(handed):]

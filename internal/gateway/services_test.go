@@ -26,7 +26,7 @@ func TestHealthAndMetrics(t *testing.T) {
 		}
 	}
 	g.config.Token = "secret"
-	g.stop(errors.New("no node answers")) // which spares the wait for one
+	g.keys.stop(errors.New("no node answers")) // which spares the wait for one
 	for path, want := range map[string]int{"/livez": 200, "/readyz": 503, "/metrics": 401} {
 		if got := g.call("GET", "http://balancer"+path, ""); got.Code != want {
 			t.Errorf("without the token %s gives %d: %s", path, got.Code, got.Body)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -144,53 +145,67 @@ func (j *journal) keepStamps(n *chain.Network, queue []byte, places [][]byte, re
 	})
 }
 
+// stamper keeps a journal's receipts good as proof: it has them stamped, sealed and renewed.
+type stamper struct {
+	client    *client.Client
+	journal   *journal
+	log       *slog.Logger
+	unstamped chan struct{} // has an element if a receipt may wait for its stamp
+	lapsed    chan struct{} // likewise, for its renewal
+}
+
+func newStamper(j *journal, log *slog.Logger) *stamper {
+	return &stamper{journal: j, log: log, unstamped: make(chan struct{}, 1), lapsed: make(chan struct{}, 1)}
+}
+
 // keepStamping has every receipt stamped while its key lives, since its file may be asked for only years later.
-func (g *Gateway) keepStamping(ctx context.Context) {
+func (s *stamper) keepStamping(ctx context.Context) {
 	for wait := stampEvery; pause(ctx, wait) == nil; {
-		count, err := g.stampBatch(ctx)
+		count, err := s.stampBatch(ctx)
 		wait = stampEvery
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
-			g.log.Warn("some receipts have no stamp, and are proof only until their keys expire", "reason", err)
+			s.log.Warn("some receipts have no stamp, and are proof only until their keys expire", "reason", err)
 		case count == stampBatch:
 			wait = 0
 		case count == 0:
-			g.awaitNews(ctx)
+			s.awaitNews(ctx)
 		}
 	}
 }
 
 // awaitNews returns once there may be a new receipt, or a new revision.
-func (g *Gateway) awaitNews(ctx context.Context) {
-	every := max(g.config.Client.Network.Params.Lifetime/revisionPolls, stampEvery)
+func (s *stamper) awaitNews(ctx context.Context) {
+	every := max(s.network().Params.Lifetime/revisionPolls, stampEvery)
 	select {
-	case <-g.unstamped:
+	case <-s.unstamped:
 	case <-ctx.Done():
 	case <-time.After(every):
 		ctx, cancel := context.WithTimeout(ctx, closingTime)
 		defer cancel()
-		_, _ = g.client.Section(ctx, g.Identity().Address()) // Revisions come with any key. The next poll tries again.
+		// Revisions come with any key. The next poll tries again.
+		_, _ = s.client.Section(ctx, s.client.Identity().Address())
 	}
 }
 
 // network has all the revisions that the client knows.
-func (g *Gateway) network() (n *chain.Network) {
-	g.client.Verifier(func(v *chain.Verifier) { n = v.Network() })
+func (s *stamper) network() (n *chain.Network) {
+	s.client.Verifier(func(v *chain.Verifier) { n = v.Network() })
 	return n
 }
 
 // stampRest is for a gateway that stops, since it may not run again while the receipts' keys live.
-func (g *Gateway) stampRest() {
+func (s *stamper) stampRest() {
 	ctx, cancel := context.WithTimeout(context.Background(), closingTime)
 	defer cancel()
 	for {
-		count, err := g.stampBatch(ctx)
+		count, err := s.stampBatch(ctx)
 		if err == nil && count == 0 {
-			count, err = g.renewBatch(ctx)
+			count, err = s.renewBatch(ctx)
 		}
 		if err != nil && !errors.Is(err, errClosed) {
-			g.log.Warn("some receipts have no stamp: start the gateway again before their keys expire", "reason", err)
+			s.log.Warn("some receipts have no stamp: start the gateway again before their keys expire", "reason", err)
 		}
 		if err != nil || count == 0 || ctx.Err() != nil {
 			return
@@ -199,19 +214,19 @@ func (g *Gateway) stampRest() {
 }
 
 // stampBatch returns how many places it has dealt with. It leaves lapsed receipts to keepRenewing.
-func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
-	n := g.network()
-	if err := g.mustSave(g.journal.review(n)); err != nil {
+func (s *stamper) stampBatch(ctx context.Context) (count int, err error) {
+	n := s.network()
+	if err := s.journal.mustSave(s.journal.review(n)); err != nil {
 		return 0, err
 	}
-	places, receipts, err := g.journal.queued(unstampedBucket)
+	places, receipts, err := s.journal.queued(unstampedBucket)
 	if err != nil || len(places) == 0 {
 		return 0, err
 	}
 	receipts = slices.DeleteFunc(receipts, func(kept keptReceipt) bool { return isWhole(n, kept.dossier) })
 	ctx, cancel := context.WithTimeout(ctx, batchTime)
 	defer cancel()
-	err = g.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool { return !hasExpired(n, d) })...)
+	err = s.client.Stamp(ctx, dossiersOf(receipts, func(d *client.Dossier) bool { return !hasExpired(n, d) })...)
 	for i, kept := range receipts {
 		if hasLapsed(n, kept.dossier) {
 			receipts[i].next = lapsedBucket
@@ -219,8 +234,8 @@ func (g *Gateway) stampBatch(ctx context.Context) (count int, err error) {
 			receipts[i].next = unstampedBucket
 		}
 	}
-	defer signal(g.lapsed)
-	return len(places), errors.Join(err, g.mustSave(g.journal.keepStamps(n, unstampedBucket, places, receipts)))
+	defer signal(s.lapsed)
+	return len(places), errors.Join(err, s.journal.mustSave(s.journal.keepStamps(n, unstampedBucket, places, receipts)))
 }
 
 func dossiersOf(receipts []keptReceipt, which func(*client.Dossier) bool) (dossiers []*client.Dossier) {
@@ -249,18 +264,18 @@ func hasExpired(n *chain.Network, d *client.Dossier) bool {
 func hasLapsed(n *chain.Network, d *client.Dossier) bool { return hasExpired(n, d) && !isWhole(n, d) }
 
 // complete gives a record's receipt whatever it lacks of its proof, its stamp and its seal, and keeps those.
-func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
-	if former := g.sealedFormer(ctx, r); former != nil {
+func (s *stamper) complete(ctx context.Context, r *record, dossier *client.Dossier) error {
+	if former := s.sealedFormer(ctx, r); former != nil {
 		former.Confirmation = dossier.Confirmation
 		*dossier = *former
 		return nil
 	}
 	kept := keptReceipt{key: r.Key, was: r.Dossier, dossier: dossier}
 	had, proofs := dossier.Stamp, len(dossier.Founders)
-	err := g.client.Complete(ctx, dossier)
-	n := g.network()
+	err := s.client.Complete(ctx, dossier)
+	n := s.network()
 	if hasLapsed(n, dossier) {
-		if failure := errors.Join(g.renew(ctx, n, []*keptReceipt{&kept})); !errors.Is(failure, client.ErrTooLate) {
+		if failure := errors.Join(s.renew(ctx, n, []*keptReceipt{&kept})); !errors.Is(failure, client.ErrTooLate) {
 			err = failure
 		}
 	}
@@ -270,5 +285,5 @@ func (g *Gateway) complete(ctx context.Context, r *record, dossier *client.Dossi
 	if !isWhole(n, dossier) {
 		kept.next = unstampedBucket
 	}
-	return g.mustSave(g.journal.keepStamps(n, nil, nil, []keptReceipt{kept}))
+	return s.journal.mustSave(s.journal.keepStamps(n, nil, nil, []keptReceipt{kept}))
 }

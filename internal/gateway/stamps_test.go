@@ -40,8 +40,8 @@ func TestAReceiptStaysQueuedUntilItsFoundersHaveAnswered(t *testing.T) {
 		r := &record{Key: "a", To: bob, State: delivered, Dossier: d.File()}
 		return errors.Join(write(tx, r), awaitStamp(tx, r))
 	}))
-	g.stampBatch(expired(context.DeadlineExceeded))
-	g.renewBatch(expired(context.DeadlineExceeded))
+	g.stamper.stampBatch(expired(context.DeadlineExceeded))
+	g.stamper.renewBatch(expired(context.DeadlineExceeded))
 	isQueued := func(queue []byte) bool {
 		_, receipts, err := g.journal.queued(queue)
 		return err == nil && len(receipts) > 0
@@ -55,9 +55,9 @@ func TestAReceiptStaysQueuedUntilItsFoundersHaveAnswered(t *testing.T) {
 // No node answers, as when the recipients' sections are down. A receipt that needs no node is queued last.
 func TestRenewalsHoldUpNoOtherReceipt(t *testing.T) {
 	g, b := open(t, offline(t)), chaintest.New(chaintest.Config{})
-	g.stop(client.ErrClosed)
+	g.keys.stop(client.ErrClosed)
 	g.tasks.Wait()
-	check(t, g.journal.review(g.network()))
+	check(t, g.journal.review(g.stamper.network()))
 	const lapsed = stampBatch + 7
 	d := foundersSum(t, b)
 	d.Key, d.Stamp, d.Receipt.Attestation.Stream.Sender = nil, nil, quorum.PublicKey(g.Identity())
@@ -71,11 +71,11 @@ func TestRenewalsHoldUpNoOtherReceipt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 	defer cancel()
 	for _, want := range []int{stampBatch, lapsed + 1 - stampBatch, 0} {
-		if count, err := g.stampBatch(ctx); count != want || err != nil {
+		if count, err := g.stamper.stampBatch(ctx); count != want || err != nil {
 			t.Fatalf("a batch has dealt with %d receipts, want %d: %v", count, want, err)
 		}
 	}
-	_, _ = g.renewBatch(expired(context.DeadlineExceeded))
+	_, _ = g.stamper.renewBatch(expired(context.DeadlineExceeded))
 	defer g.journal.close() // or Close would ask again
 	waiting := 0
 	check(t, g.journal.db.View(func(tx *boltfile.Tx) error {

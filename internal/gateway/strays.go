@@ -154,58 +154,58 @@ func (j *journal) endSorting(dropped []stray) error {
 }
 
 // keepAnswer saves a letter that is an answer, has the log mark that, and sorts the strays if that is due.
-func (g *Gateway) keepAnswer(ctx context.Context, letter *client.Letter) error {
+func (v *keyView) keepAnswer(ctx context.Context, letter *client.Letter) error {
 	if letter.Answers == (quorum.Hash{}) {
 		return nil
 	}
-	if err := errors.Join(g.journal.keepConfirmation(letter.Confirmation), g.journal.keepReply(letter)); err != nil {
+	if err := errors.Join(v.journal.keepConfirmation(letter.Confirmation), v.journal.keepReply(letter)); err != nil {
 		return err
 	}
-	if a, isAnswer := answerIn(letter, g.scope); isAnswer {
-		g.noteAnswer(a)
+	if a, isAnswer := answerIn(letter, v.scope); isAnswer {
+		v.noteAnswer(a)
 	}
-	if count, err := g.journal.unsorted(); err != nil || count < sortEvery {
+	if count, err := v.journal.unsorted(); err != nil || count < sortEvery {
 		return err
 	}
-	if g.config.Client.Salvage { // the reading must go on without a quorum, and the log needs one
+	if v.salvages { // the reading must go on without a quorum, and the log needs one
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, siftTime, errLogUnread)
 		defer cancel()
 	}
-	dropped, err := g.sortStrays(ctx)
+	dropped, err := v.sortStrays(ctx)
 	if err != nil && !errors.Is(err, errLogUnread) {
 		return err
 	}
-	return g.journal.endSorting(dropped)
+	return v.journal.endSorting(dropped)
 }
 
 // sortStrays gives their strays to the keys whose receipts the log has, and returns the strays that can be dropped.
 //
 // A message without a receipt has no certain ID: it may be a file, or move to another stream. So its recipient's
 // newest strays stay: two for each such message, and sortEvery more.
-func (g *Gateway) sortStrays(ctx context.Context) (dropped []stray, err error) {
-	strays, err := g.journal.strays()
+func (v *keyView) sortStrays(ctx context.Context) (dropped []stray, err error) {
+	strays, err := v.journal.strays()
 	if err != nil || len(strays) == 0 {
 		return nil, err
 	}
-	if err := g.reread(ctx); err != nil {
+	if err := v.reread(ctx); err != nil {
 		return nil, err
 	}
-	open, signed, err := g.unreceipted() // before the receipts, into which these turn
+	open, signed, err := v.unreceipted() // before the receipts, into which these turn
 	if err != nil {
 		return nil, err
 	}
 	kept := map[client.Identity]int{}
 	for _, s := range strays {
 		count := open[s.from.Address()]
-		e, receipted := g.keyLog.keys.withReceipt(s.answers)
+		e, receipted := v.keyLog.keys.withReceipt(s.answers)
 		scope, key := splitScope(e.Key)
-		own := receipted && scope == g.scope && e.To == s.from
+		own := receipted && scope == v.scope && e.To == s.from
 		if own {
-			if err := g.journal.adopt(&e); err != nil {
+			if err := v.journal.adopt(&e); err != nil {
 				return nil, err
 			}
-			g.reconciler.add(key)
+			v.reconciler.add(key)
 		}
 		switch {
 		case own, signed[s.answers]: // its record may be pending
@@ -219,10 +219,10 @@ func (g *Gateway) sortStrays(ctx context.Context) (dropped []stray, err error) {
 }
 
 // unreceipted counts the claims and the pending records by recipient, and returns the IDs that the claims name.
-func (g *Gateway) unreceipted() (counts map[address.Address]int, ids map[quorum.Hash]bool, err error) {
+func (v *keyView) unreceipted() (counts map[address.Address]int, ids map[quorum.Hash]bool, err error) {
 	counts, ids = map[address.Address]int{}, map[quorum.Hash]bool{}
-	for _, e := range g.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
-		if scope, _ := splitScope(e.Key); scope != g.scope {
+	for _, e := range v.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
+		if scope, _ := splitScope(e.Key); scope != v.scope {
 			continue
 		}
 		counts[e.To.Address()]++
@@ -230,7 +230,7 @@ func (g *Gateway) unreceipted() (counts map[address.Address]int, ids map[quorum.
 			ids[e.Place.Position.Hash] = true
 		}
 	}
-	return counts, ids, g.journal.db.View(func(tx *boltfile.Tx) error {
+	return counts, ids, v.journal.db.View(func(tx *boltfile.Tx) error {
 		return tx.Bucket(queueBucket).ForEach(func(place, _ []byte) error {
 			counts[address.Address(place)]++
 			return nil

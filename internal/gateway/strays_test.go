@@ -25,14 +25,14 @@ func (g *Gateway) readAnswers(t *testing.T) {
 	confirmation := replyTo(idOfA, bob, "")
 	confirmation.Confirmation = &mail.Confirmation{Letter: idOfA, Recipient: quorum.PublicKey(bob), Time: time.Now()}
 	for _, letter := range []*client.Letter{replyTo(idOfA, bob, "first"), confirmation, replyTo(idOfA, bob, "second")} {
-		check(t, g.keepAnswer(t.Context(), letter))
+		check(t, g.keys.keepAnswer(t.Context(), letter))
 	}
 }
 
 // readStrays has the gateway read answers to nothing, for so many sortings.
 func (g *Gateway) readStrays(t *testing.T, from client.Identity, sortings int) {
 	for i := range sortings * sortEvery {
-		check(t, g.keepAnswer(t.Context(), replyTo(quorum.Hash{1, byte(i), byte(i >> 8)}, from, "")))
+		check(t, g.keys.keepAnswer(t.Context(), replyTo(quorum.Hash{1, byte(i), byte(i >> 8)}, from, "")))
 	}
 }
 
@@ -56,9 +56,9 @@ func TestAnswersThatComeBeforeTheirReceiptAreKept(t *testing.T) {
 	for name, journal := range map[string]struct{ before, after func(*Gateway) }{
 		"Absent":    {nothing, nothing},
 		"Pending":   {post, deliver},
-		"TakenBack": {post, func(g *Gateway) { g.takeBack(bob, g.client.Pending()[0]) }},
+		"TakenBack": {post, func(g *Gateway) { g.sender.takeBack(bob, g.client.Pending()[0]) }},
 		"Unknown":   {func(g *Gateway) { post(g); g.end(unknown) }, nothing},
-		"Refused":   {func(g *Gateway) { g.keyLog.refused[0].Store(true); post(g) }, nothing},
+		"Refused":   {func(g *Gateway) { g.keys.keyLog.refused[0].Store(true); post(g) }, nothing},
 	} {
 		for stage, logged := range map[string]entry{"Claimed": claim, "ClaimedFile": file, "Arrived": done} {
 			for sortings := range 2 {
@@ -66,7 +66,7 @@ func TestAnswersThatComeBeforeTheirReceiptAreKept(t *testing.T) {
 					config := offline(t)
 					g := open(t, config)
 					journal.before(g)
-					g.reread = func(context.Context) error { g.hear(contents{Entries: []entry{logged}}); return nil }
+					g.keys.reread = func(context.Context) error { g.hear(contents{Entries: []entry{logged}}); return nil }
 					g.readAnswers(t)
 					g.readStrays(t, client.Identity{7}, sortings)
 					check(t, g.Close())

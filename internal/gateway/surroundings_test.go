@@ -13,7 +13,7 @@ import (
 
 func TestAKeyMayBeBase64(t *testing.T) {
 	g := open(t, offline(t))
-	g.reread = func(context.Context) error { return nil }
+	g.keys.reread = func(context.Context) error { return nil }
 	for _, key := range []string{"q3+/Zx9w==", "-q3_Zx9w", "//8="} {
 		posted := g.call("POST", "http://localhost/v1/messages?wait=0&to="+bob.String(), "", "Idempotency-Key", key)
 		got := g.call("GET", "http://localhost/v1/messages/"+url.PathEscape(key)+"?wait=0", "")

@@ -21,29 +21,29 @@ import (
 
 // takeOver sends an attempt's message if its key is unknown, and updates the attempt. After a failure the key stays
 // unknown.
-func (g *Gateway) takeOver(ctx context.Context, a *attempt) {
+func (s *sender) takeOver(ctx context.Context, a *attempt) {
 	if a.err != nil || a.known.State != unknown || !a.matches(a.known) {
 		return
 	}
-	claim, stage := g.inLog(a.posted.Key)
+	claim, stage := s.keys.inLog(a.posted.Key)
 	if stage != claimed || claim.Place == nil || claim.Place.first() == 0 {
 		return
 	}
-	if earlier, found := g.firstBefore(&claim); found {
+	if earlier, found := s.firstBefore(&claim); found {
 		const text = "outcome unknown: another copy of the gateway has or had the message on its way, behind that of " +
 			"the key %s; post that again first, or delete it"
 		a.known.Reason = fmt.Sprintf(text, earlier)
 		return
 	}
-	delivery, err := repeat(ctx, g.client, &claim, a.posted, g.bodies())
+	delivery, err := repeat(ctx, s.client, &claim, a.posted, s.bodies())
 	if err != nil {
-		g.log.Warn("a message that another copy had claimed has no receipt", "key", a.posted.Key, "reason", err)
+		s.log.Warn("a message that another copy had claimed has no receipt", "key", a.posted.Key, "reason", err)
 		return
 	}
 	claim.Receipt, claim.Place = receiptOf(&delivery, delivery.Receipt.Message), nil
-	a.err = g.awaitKeys(ctx, g.chores.add(func(c *chores) { c.receipts = append(c.receipts, claim) }))
+	a.err = s.keys.awaitKeys(ctx, s.keys.chores.add(func(c *chores) { c.receipts = append(c.receipts, claim) }))
 	if a.err == nil {
-		a.known, a.err = g.current(a.posted.Key)
+		a.known, a.err = s.keys.current(a.posted.Key)
 	}
 }
 
@@ -82,14 +82,14 @@ func repeat(ctx context.Context, c *client.Client, claim *entry, r *record, larg
 // firstBefore returns the key of the earliest claim whose message may be due before that of a claim with a place.
 // A client begins a stream only once its earlier ones to that recipient have ended. So streams go in the order of their
 // first claims, and one that has begun goes before those that have not.
-func (g *Gateway) firstBefore(claim *entry) (key string, found bool) {
+func (s *sender) firstBefore(claim *entry) (key string, found bool) {
 	type rival struct {
 		*place
 		key string
 	}
 	var rivals []rival
 	orders := map[[8]byte]uint64{} // by stream
-	for _, e := range g.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
+	for _, e := range s.keys.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
 		if e.pair() == claim.pair() {
 			_, key := splitScope(e.Key)
 			r := rival{cmp.Or(e.Place, new(place)), key}
@@ -101,7 +101,7 @@ func (g *Gateway) firstBefore(claim *entry) (key string, found bool) {
 		if r.Stream == at.Stream {
 			return r.first() == 0 || r.first() >= at.first()
 		}
-		_, own := g.salts.Load(r.key)
+		_, own := s.salts.Load(r.key)
 		return at.first() > 1 || own || orders[r.Stream] > at.Order
 	})
 	if len(rivals) == 0 {

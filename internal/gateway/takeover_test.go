@@ -22,10 +22,10 @@ func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 		for i, want := range offers {
 			u.restart()
 			u.use(randomKeys(1)...) // which restates the claims
-			g := &Gateway{keeper: &keeper{keyLog: u.log}}
+			s := &sender{keys: &keyView{keeper: &keeper{keyLog: u.log}}}
 			for _, o := range offers[i:] {
-				claim, _ := g.inLog(o.Key)
-				if key, found := g.firstBefore(&claim); found == (o.Key == want.Key) || found && key != want.Key {
+				claim, _ := s.keys.inLog(o.Key)
+				if key, found := s.firstBefore(&claim); found == (o.Key == want.Key) || found && key != want.Key {
 					t.Fatalf("%s waits for %q, while %s is next", o.Key, key, want.Key)
 				}
 			}
@@ -49,6 +49,6 @@ func TestAClaimOfFormat4KeepsItsPlace(t *testing.T) {
 // Otherwise the post would get a 202 that is taken back, and the new keys behind it would leave first.
 func TestTheFirstPostWaitsForTheLog(t *testing.T) {
 	g := open(t, offline(t))
-	g.reread = func(context.Context) error { g.hear(claimOfA); return nil }
+	g.keys.reread = func(context.Context) error { g.hear(claimOfA); return nil }
 	g.expect(t, http.StatusGone, "POST", "hello")
 }

@@ -82,12 +82,12 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: it tells an unknown outcome without a reading",
-			clearance, "if err == nil && (r.State == unknown || r.State == refused) {", "if false {",
+			"internal/gateway/outcomes.go", "if err == nil && (r.State == unknown || r.State == refused) {", "if false {",
 			inPackage("gateway", "TestTheLogGivesTheOutcome"), "unknown",
 		},
 		{
 			"gateway: its log is not read for a GET or a DELETE",
-			clearance, "g.reread(ctx); err != nil", "ctx.Err(); err != nil",
+			clearance, "v.reread(ctx); err != nil", "ctx.Err(); err != nil",
 			inPackage("livetest", "TestApplications/either_gateway"), "gives 404",
 		},
 		{
