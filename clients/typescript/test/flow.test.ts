@@ -134,7 +134,9 @@ for (const [name, lie, times] of [
     assert.deepEqual(seconds, times);
     assert.equal(new Set(calls.filter(({ signal }) => !signal.aborted).map(({ member }) => member)).size, 9);
     await calls[1]!.attest("inbox");
-    assert.ok(calls.every(({ signal }) => signal.aborted));
+    assert.ok(calls.every(({ signal }, i) => signal.aborted || i === 1));
+    await wait(100); // in which the call with the receipt may end by itself
+    assert.ok(calls[1]!.signal.aborted);
   });
 }
 
