@@ -58,15 +58,18 @@ export class Devices {
     return this.sendRule(encode(DeviceRule, { key: placeKey(0), number: 0, of: 0, name: "", ...rule }));
   }
 
-  erase = (key: Hex) => this.mailbox.dropDeviceRules(key);
+  /** Drops the rules about a key: all, or those of one kind. */
+  erase = (key: Hex, kind?: DeviceRule["kind"]) =>
+    this.mailbox.dropDeviceRules((rule) => rule.key === key && rule.kind === (kind ?? rule.kind));
 
   async add(key: Hex, name: string, replaced: Hex[]): Promise<void> {
     checkedName(name);
     must(/^[0-9a-f]{16}$/.test(key), `${key} is not a device's key, which has 16 hexadecimal digits`);
     must(!isPlace(key) && !replaced.includes(key), `${key} cannot be added`);
-    const list = await this.list();
+    const rules = await this.rules();
+    const list = this.listOf(rules);
     const old = findAll(list, replaced);
-    await this.enlist(list, key, name, replaced);
+    await this.enlist(rules, key, name, replaced);
     await this.unlist(list, old);
   }
 
@@ -74,16 +77,17 @@ export class Devices {
    * Adds a device to a list, if that has room once some others have gone. Several clients may do that at once. Each looks
    * again after its rule has a receipt, and withdraws it if the list is then too long. If too many do, some find room next time.
    */
-  private async enlist(list: DeviceList, key: Hex, name: string, going: Hex[]): Promise<void> {
+  private async enlist(rules: DeviceRule[], key: Hex, name: string, going: Hex[]): Promise<void> {
     const hasRoom = ({ devices }: DeviceList) => devices.filter((each) => ![key, ...going].includes(each.key)).length < maxDevices;
     for (let wait = relistPause; ; wait *= 2) {
-      must(hasRoom(list), `there may be up to ${maxDevices} devices, so remove one first`);
-      if (find(list, key)) return;
+      must(hasRoom(this.listOf(rules)), `there may be up to ${maxDevices} devices, so remove one first`);
+      // A rule by which the device has listed itself will not do, since the device may be about to withdraw that.
+      if (rules.some((rule) => rule.kind === joining && rule.key === key)) return;
       await this.write({ kind: joining, key, name });
       if (hasRoom(await this.list())) return;
-      await this.erase(key);
+      await this.erase(key, joining);
       await sleep(relistPause + Math.random() * wait, this.around.closed); // so the others have withdrawn too
-      list = await this.list();
+      rules = await this.rules();
     }
   }
 
@@ -319,7 +323,7 @@ export class Listed implements Standing {
       const others = after.filter(({ key }) => key !== own.key);
       if (admits(devices.listOf(others))) return devices.listOf([...others, own]);
       await this.offer; // a message cannot be taken back
-      await devices.erase(own.key);
+      await devices.erase(own.key, listed); // a rule by which its user has added it meanwhile stays
       await sleep(Math.random() * relistPause, closed);
     }
   }

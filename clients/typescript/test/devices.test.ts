@@ -1,7 +1,32 @@
 import assert from "node:assert/strict";
 import { after, before, suite, test, type TestContext } from "node:test";
+import { DeviceRule, listed } from "../src/devicelist.js";
+import { Devices, Listed, ownRule } from "../src/devices.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, UnlistedError } from "../src/index.js";
+import { onlyDevice } from "../src/mail.js";
+import type { Mailbox } from "../src/mailbox.js";
+import type { Section } from "../src/section.js";
+import { decode, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
+
+test("a device that is added while it races a rival stays listed", async () => {
+  const [own, rival] = ["aa", "bb"].map((byte) => ({ ...ownRule(byte.repeat(8), "", onlyDevice), number: 1, of: 0 }));
+  let rules: DeviceRule[] = [{ kind: listed, key: "cc".repeat(8), number: 2, of: 2, name: "" }];
+  const mailbox = {
+    deviceRules: async () => rules,
+    dropDeviceRules: async (which: (rule: DeviceRule) => boolean) => void (rules = rules.filter((rule) => !which(rule))),
+  } as Mailbox;
+  const around = { network: { id: zeros }, store: memoryStore(), closed: new AbortController().signal } as Section["around"];
+  const devices: Devices = new Devices(around, mailbox, async (payload) => {
+    const rule = decode(DeviceRule, payload);
+    rules = [...rules, rule];
+    if (rule.kind !== listed) return;
+    rules.push(rival!); // which takes the same reserved number
+    await devices.add(own!.key, "by hand", []);
+  });
+  await new Listed({ around } as Section, new Identity(), devices, own!, new Map()).signing();
+  assert.ok((await devices.list()).devices.some(({ key }) => key === own!.key));
+});
 
 suite("several devices", { timeout: 120_000 }, () => {
   let local: Awaited<ReturnType<typeof startNetwork>>;

@@ -58,8 +58,8 @@ func (in AddDevice) apply(m *Machine) {
 		return
 	}
 	m.sync(&in.Task.scope, in.Identity, func() { // the key may be this client's
-		e.find(in.Replaced, func(list *mail.DeviceList, old []mail.ListedDevice) {
-			e.enlist(&in, list, relistPause, func() { e.unlist(list, old, e.succeed) })
+		e.find(in.Replaced, func(rules []mail.DeviceRule, old []mail.ListedDevice) {
+			e.enlist(&in, rules, relistPause, func() { e.unlist(e.listOf(rules...), old, e.succeed) })
 		})
 	})
 }
@@ -69,11 +69,12 @@ func (in RemoveDevices) apply(m *Machine) {
 	closeIfEmpty := func() { // another client may have removed the rest meanwhile
 		e.fetch(func(list *mail.DeviceList) { e.keepClosed(list, 0, e.succeed) })
 	}
-	e.find(in.Keys, func(list *mail.DeviceList, old []mail.ListedDevice) {
+	e.find(in.Keys, func(rules []mail.DeviceRule, old []mail.ListedDevice) {
 		if len(old) == 0 {
 			e.succeed()
 			return
 		}
+		list := e.listOf(rules...)
 		e.keepClosed(list, len(old), func() { e.unlist(list, old, closeIfEmpty) })
 	})
 }
@@ -91,11 +92,12 @@ func (e deviceEditor) fetch(then func(*mail.DeviceList)) {
 	e.fetchRules(func(rules []mail.DeviceRule) { then(e.listOf(rules...)) })
 }
 
-// find goes on with the list, and the devices that have some keys. It fails if any has none, so that a mistyped key
+// find goes on with the rules, and the devices that have some keys. It fails if any has none, so that a mistyped key
 // changes nothing.
-func (e deviceEditor) find(keys []mail.DeviceKey, then func(*mail.DeviceList, []mail.ListedDevice)) {
-	e.fetch(func(list *mail.DeviceList) {
+func (e deviceEditor) find(keys []mail.DeviceKey, then func([]mail.DeviceRule, []mail.ListedDevice)) {
+	e.fetchRules(func(rules []mail.DeviceRule) {
 		var found []mail.ListedDevice
+		list := e.listOf(rules...)
 		for _, key := range keys {
 			device, listed := list.Find(key)
 			if !listed {
@@ -106,7 +108,7 @@ func (e deviceEditor) find(keys []mail.DeviceKey, then func(*mail.DeviceList, []
 				found = append(found, device)
 			}
 		}
-		then(list, found)
+		then(rules, found)
 	})
 }
 
@@ -122,16 +124,18 @@ func (in *AddDevice) full(list *mail.DeviceList) bool {
 //
 // Several clients may do that at once. Each looks again after its rule has a receipt, and withdraws it if the list is
 // then too long. So those that stay have room. If too many withdraw, some find room at their next try.
-func (e deviceEditor) enlist(in *AddDevice, list *mail.DeviceList, spread time.Duration, then func()) {
-	if in.full(list) {
+func (e deviceEditor) enlist(in *AddDevice, rules []mail.DeviceRule, spread time.Duration, then func()) {
+	if in.full(e.listOf(rules...)) {
 		e.end(fmt.Errorf("%w: there may be up to %d, so remove one first", ErrDeviceEdit, mail.MaxDevices))
 		return
 	}
-	if _, listed := list.Find(in.Key); listed {
+	// A rule by which the device has listed itself will not do, since the device may be about to withdraw that.
+	adds := func(r mail.DeviceRule) bool { return r.Kind == mail.DeviceJoining && r.Key == in.Key }
+	if slices.ContainsFunc(rules, adds) {
 		then()
 		return
 	}
-	retry := func() { e.fetch(func(list *mail.DeviceList) { e.enlist(in, list, 2*spread, then) }) }
+	retry := func() { e.fetchRules(func(rules []mail.DeviceRule) { e.enlist(in, rules, 2*spread, then) }) }
 	e.sendRule(mail.DeviceRule{Kind: mail.DeviceJoining, Key: in.Key, Name: in.Name}.Payload(), func() {
 		e.fetch(func(list *mail.DeviceList) {
 			if !in.full(list) {
@@ -139,7 +143,7 @@ func (e deviceEditor) enlist(in *AddDevice, list *mail.DeviceList, spread time.D
 				return
 			}
 			// After the pause the others have withdrawn too.
-			e.dropRules(in.Key, func() { e.m.after(e.task, relistPause+e.m.upTo(spread), retry) })
+			e.dropRules(adds, func() { e.m.after(e.task, relistPause+e.m.upTo(spread), retry) })
 		})
 	})
 }
@@ -164,7 +168,8 @@ func (e deviceEditor) unlist(list *mail.DeviceList, devices []mail.ListedDevice,
 	for _, d := range list.Devices {
 		closing.Of = max(closing.Of, d.Number)
 	}
-	drop := func() { e.dropRules(devices[0].Key, func() { e.unlist(list, devices[1:], then) }) }
+	its := func(r mail.DeviceRule) bool { return r.Key == devices[0].Key }
+	drop := func() { e.dropRules(its, func() { e.unlist(list, devices[1:], then) }) }
 	if closing.Number == 0 {
 		drop()
 	} else {
@@ -172,10 +177,10 @@ func (e deviceEditor) unlist(list *mail.DeviceList, devices []mail.ListedDevice,
 	}
 }
 
-func (e deviceEditor) dropRules(key mail.DeviceKey, then func()) {
+func (e deviceEditor) dropRules(which func(mail.DeviceRule) bool, then func()) {
 	e.drop(call.List{Devices: true}, func(unread *call.Unread) bool {
 		rule, ok := mail.ParseDeviceRule(ruleIn(e.m.network, unread))
-		return ok && rule.Key == key
+		return ok && which(rule)
 	}, then)
 }
 

@@ -183,13 +183,15 @@ func (e *enroller) claim(due time.Time) {
 
 // stayOrLeave keeps the reader's rule if the others' rules admit it.
 func (e *enroller) stayOrLeave(rules []mail.DeviceRule) {
-	others := slices.DeleteFunc(rules, func(r mail.DeviceRule) bool { return r == e.own })
+	others := slices.DeleteFunc(slices.Clone(rules), func(r mail.DeviceRule) bool { return r.Key == e.own.Key })
 	if admits(e.listOf(others...), e.own.Number) {
-		e.settle(e.listOf(append(others, e.own)...), nil)
+		e.settle(e.listOf(append(rules, e.own)...), nil)
 		return
 	}
 	e.withdraw()
-	e.dropRules(e.own.Key, func() { e.lookAfter(e.m.upTo(relistPause)) })
+	// A rule by which its user has added it meanwhile stays.
+	own := func(r mail.DeviceRule) bool { return r.Kind == mail.DeviceListed && r.Key == e.own.Key }
+	e.dropRules(own, func() { e.lookAfter(e.m.upTo(relistPause)) })
 }
 
 // settle ends the search, with a list that has the reader or with the reason why there is none.
