@@ -169,7 +169,7 @@ func (o *onlooker) read(ctx context.Context, a *answers, drain bool) error {
 	if err := o.prepare(a); err != nil {
 		return err
 	}
-	err := o.client.eachLetter(ctx, drain, func(letter Letter) bool {
+	err := o.client.incoming.eachLetter(ctx, drain, func(letter Letter) bool {
 		if letter.isAnswer() {
 			// A kept answer must not keep its onlooker in memory.
 			letter.Awaited, letter.yieldedBy = true, a.c
@@ -208,7 +208,7 @@ func (o *onlooker) prepare(a *answers) (err error) {
 		Network: config.Network, Secret: config.Secret, Beside: a.c, Reader: Onlooker, FilesOnDisk: true, Log: config.Log,
 	})
 	if err == nil {
-		o.client.spool = a.c.spool // an answer may outlast the onlooker
+		o.client.incoming.spool = a.c.incoming.spool // an answer may outlast the onlooker
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
@@ -14,22 +15,24 @@ import (
 // streamEnd is how far a letter reaches in another stream than that of its last message.
 type streamEnd = clientcore.StreamEnd
 
-// incoming keeps the files that a client is reading. The client's reading guards it.
+// incoming turns what the machine yields into letters, and is the assembler's host.
 type incoming struct {
-	c *Client
+	c     *Client
+	spool *spool
+
+	reading sync.Mutex // guards the rest
 	*endings
-	assembler *clientcore.Assembler
+	assembler *clientcore.Assembler // nil until the first reading
 }
 
-// newIncoming is for a client that has yielded nothing yet.
-func newIncoming(c *Client) *incoming {
-	in := &incoming{c: c}
+// prepare is for a client that has yielded nothing yet.
+func (in *incoming) prepare() {
+	c := in.c
 	in.endings = openEndings(c.config.Dir, in.HasYielded)
 	in.assembler = clientcore.NewAssembler(c.config.Network, &c.identity, in)
-	return in
 }
 
-func (in *incoming) NewContent() clientcore.Content { return in.c.spool.newContent() }
+func (in *incoming) NewContent() clientcore.Content { return in.spool.newContent() }
 
 func (in *incoming) Step(input clientcore.Input) { in.c.driver.step(input) }
 

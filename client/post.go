@@ -35,10 +35,11 @@ func (c *Client) QueuePost(ctx context.Context, to Identity, e mail.Envelope, co
 	if e.Sent.IsZero() {
 		e.Sent = chain.Millis(time.Now())
 	}
-	return c.queuePost(ctx, to, e, content)
+	return c.sender.queuePost(ctx, to, e, content)
 }
 
-func (c *Client) queuePost(ctx context.Context, to Identity, e mail.Envelope, content io.Reader) (*Sending, error) {
+func (sd *sender) queuePost(ctx context.Context, to Identity, e mail.Envelope, content io.Reader) (*Sending, error) {
+	c := sd.c
 	if err := e.Check(); err != nil {
 		return nil, err
 	}
@@ -107,7 +108,7 @@ func (p *post) start(ctx context.Context, content io.Reader) (*Sending, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.c.queue(ctx, p.to, d)
+	return p.c.sender.queue(ctx, p.to, d)
 }
 
 // draft returns a part, ready to be signed. Its bytes depend only on the post's record, its content and its place.
@@ -193,7 +194,8 @@ func (p *post) end(o *outgoing, err error) {
 }
 
 // restorePosts gives the restored messages their envelopes, and goes on with the files.
-func (c *Client) restorePosts(saved []clientcore.Record) error {
+func (sd *sender) restorePosts(saved []clientcore.Record) error {
+	c := sd.c
 	posts, needed := map[uint64]*post{}, map[string]bool{}
 	for _, r := range saved {
 		if r.Key[0] != tablePost {
@@ -208,11 +210,11 @@ func (c *Client) restorePosts(saved []clientcore.Record) error {
 		if p.parts() == 1 {
 			continue
 		}
-		if err := p.resumeTransfer(c.streams[p.to.Address()]); err != nil {
+		if err := p.resumeTransfer(sd.streams[p.to.Address()]); err != nil {
 			return err
 		}
 	}
-	for _, latest := range c.streams {
+	for _, latest := range sd.streams {
 		for _, o := range latest.all() {
 			o.adoptParts(posts)
 		}

@@ -123,7 +123,7 @@ func sendAsBackup(ctx context.Context, c *Client, messages []clientcore.Signed) 
 func restoreSigned(c *Client, messages []clientcore.Signed) (last *Sending) {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
-	o := c.addStream(c.driver.machine.RestoreSigned(&c.identity, messages))
+	o := c.sender.addStream(c.driver.machine.RestoreSigned(&c.identity, messages))
 	o.restored = true
 	last = o.queue[len(o.queue)-1]
 	c.driver.turn()

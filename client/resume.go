@@ -9,9 +9,10 @@ import (
 
 // resumeStream tries to go on in the stream to a recipient that the directory's last client has given up.
 // A client whose messages are held does not, since the number that it was granted might lie unused for long.
-func (c *Client) resumeStream(ctx context.Context, to Identity, d draft) {
+func (sd *sender) resumeStream(ctx context.Context, to Identity, d draft) {
+	c := sd.c
 	c.driver.mu.Lock()
-	o := c.streams[to.Address()]
+	o := sd.streams[to.Address()]
 	restored := o != nil && o.restored && o.fits(d)
 	c.driver.mu.Unlock()
 	if restored && !c.config.Hold {
@@ -32,11 +33,12 @@ func (o *outgoing) resume(ctx context.Context) {
 }
 
 // giveUpStreams lets the directory's next client go on in this one's streams. This one must have halted.
-func (c *Client) giveUpStreams() {
+func (sd *sender) giveUpStreams() {
+	c := sd.c
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
 	var inputs []clientcore.Input
-	for _, o := range c.streams {
+	for _, o := range sd.streams {
 		if !o.restored {
 			inputs, o.restored = append(inputs, clientcore.GiveUp{Stream: o.stream}), true
 		}

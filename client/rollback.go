@@ -47,10 +47,10 @@ func messages(noun string, first, last uint64) string {
 }
 
 // rolledBack tells the application and the log.
-func (c *Client) rolledBack(found *clientcore.RolledBack) {
+func (c *Config) rolledBack(found *clientcore.RolledBack) {
 	r := Rollback{found.Stream, found.First, found.Last, found.Box == mail.Inbox, found.Base, found.AtRecipient}
-	c.config.Log.Error(r.String())
-	if c.config.RolledBack != nil {
-		c.config.RolledBack(r)
+	c.Log.Error(r.String())
+	if c.RolledBack != nil {
+		c.RolledBack(r)
 	}
 }

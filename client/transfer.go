@@ -38,7 +38,7 @@ func (s *Sending) Progress() (delivered, size int64) {
 func (p *post) startTransfer(o *outgoing) {
 	o.file, p.released = p, !p.c.config.Hold
 	p.bursts = o.stream.Reserve(p.first, p.last())
-	p.c.transfers.Go(func() {
+	p.c.sender.transfers.Go(func() {
 		if p.feed(o) && p.c.sync() == nil {
 			p.copy.remove()
 		} else {
