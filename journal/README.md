@@ -103,7 +103,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Dead connections, and silent members](dead-connections.md)
 - [Forwarding a client's calls](forwarding.md)
 - [The client](client.md)
-- [The client's policy as a state machine](client-state-machine.md)
+- [The client's policy as a state machine](client-state-machine.md), and [its devices, files and stamps in the simulator](client-core.md)
 - [A second client, from the documents alone](second-client.md)
 - [Shortening the specifications](specifications.md), and [the peer protocol before that](peer-protocol-in-detail.md)
 - [The gateway, receipt files and honest health](gateway.md)

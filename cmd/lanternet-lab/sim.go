@@ -53,6 +53,8 @@ func simCommand() *cobra.Command {
 				known = sim.Triggers()
 			} else if draw.Turmoil {
 				known = append(known, sim.Upheavals()...)
+			} else if draw.Users {
+				known = append(known, sim.ClientFaults()...)
 			}
 			for _, name := range draw.Only {
 				if name != "none" && !slices.Contains(known, name) {
@@ -86,6 +88,8 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
 	flags.BoolVar(&draw.Overload, "overload", false, "overload shared hosts by "+strings.Join(sim.Triggers(), ", ")+", and demand that the network drains afterwards")
 	flags.BoolVar(&draw.Turmoil, "turmoil", false, "draw small networks that split and merge under dense faults, with clients that are restarted, restored and wiped")
+	flags.BoolVar(&draw.Users, "users", false, "draw clients with devices, files, rules and stamps, and the faults "+
+		strings.Join(sim.ClientFaults(), ", "))
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds to run at a time")
 	flags.BoolVar(&draw.Ed25519, "ed25519", false, "use real signatures")
 	// Stopping saves the time of the other seeds. It is off so that a campaign reports every failure, so turn it on when one is enough. No gain

@@ -34,6 +34,9 @@ type client struct {
 	learned learning
 	// keep, unless nil, takes the records and syncs of a turn. Such a client's streams are not in the post's books.
 	keep func(*clientcore.Effects)
+	// downlink, unless zero, is how many bytes of mail its line brings in a second. It is in use until lineFree.
+	downlink int
+	lineFree time.Duration
 }
 
 // clientCall is a call of the machine's.
@@ -300,5 +303,31 @@ func (c *client) feed(x *clientCall) {
 		x.hangUp()
 		delete(c.calls, answer.Call)
 	}
+	if page, ok := answer.Event.(call.Mail); ok && c.downlink > 0 {
+		bytes := 0
+		for _, run := range page.Runs {
+			for i := range run.Messages {
+				bytes += len(run.Messages[i].Payload)
+			}
+		}
+		c.trickle(answer, bytes)
+		return
+	}
 	c.input(answer)
+}
+
+// trickle gives the machine an answer once its bytes have crossed a slow line, which the calls share piece by piece.
+func (c *client) trickle(answer clientcore.Answer, bytes int) {
+	piece := min(bytes, 16<<10)
+	c.lineFree = max(c.lineFree, c.host.now) + time.Duration(piece)*time.Second/time.Duration(c.downlink)
+	c.host.at(c.lineFree, func() {
+		switch {
+		case c.calls[answer.Call] == nil || c.away:
+		case piece == bytes:
+			c.input(clientcore.Arriving{Call: answer.Call, Bytes: piece}, answer)
+		default:
+			c.input(clientcore.Arriving{Call: answer.Call, Bytes: piece})
+			c.trickle(answer, bytes-piece)
+		}
+	})
 }

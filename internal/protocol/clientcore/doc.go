@@ -25,6 +25,10 @@
 //   - rollback.go tells when the section has lost what it had, and goes on.
 //   - quorum_read.go asks a quorum how far some streams have come.
 //   - inbox.go and the read files verify, screen, order and acknowledge mail.
+//   - steps.go and members.go have what a task of several steps needs.
+//   - The mailbox files list a mailbox at every member, and change its rules. The devices files keep the list of those.
+//   - The file files pace a file's parts, and put them together again.
+//   - The receipt_ files fetch a receipt's proof, stamp and renewal.
 //   - The send_ files decide which member gets which message, and when. Nothing
 //     else knows more of them than the methods of the type sender.
 //
