@@ -35,6 +35,9 @@ type restores struct {
 }
 
 func (d *drainer) restores() restores {
+	if d.m.section.key.Key == nil { // the section has not been found
+		return restores{}
+	}
 	r := restores{seats: len(d.m.section.key.Roster), witnesses: d.m.section.witnesses()}
 	for _, m := range d.m.section.members {
 		switch at := d.restored[m]; {
