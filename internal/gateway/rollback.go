@@ -18,7 +18,7 @@ import (
 // lostEdition is the edition of whatever no page is known to say. Any cleaning writes that again too.
 const lostEdition = 0
 
-// surveyQuiet is how long a survey waits for a letter before it asks whether there are more.
+// surveyQuiet is how long a survey first waits for a letter before it asks whether there are more.
 const surveyQuiet = time.Second
 
 // rollbackState is how far a log has come after a rollback.
@@ -83,17 +83,17 @@ func (m *logMailbox) survey(ctx context.Context) (found *keySet, err error) {
 		return nil, err
 	}
 	m.letters, m.heads, m.missed, found = newLetterList(), map[mail.Stream]uint64{}, 0, newKeySet()
-	flowing, cancel := patience.WithTimeout(ctx, surveyQuiet)
-	defer cancel()
-	note := func(p page, stream [8]byte) {
-		found.merge(p, stream)
-		patience.Renew(flowing, 0)
-	}
-	if _, err = m.drain(flowing, new([]formerPage), note); err != nil && flowing.Err() != nil {
-		var more bool
-		if more, err = m.reader.HasMore(ctx, m.heads); more && err == nil {
-			_, err = m.drain(ctx, new([]formerPage), note)
+	// Any member can say that there is more, so the wait grows until the drain ends by itself.
+	for quiet, more := surveyQuiet, true; more && err == nil; quiet *= 2 {
+		flowing, cancel := patience.WithTimeout(ctx, quiet)
+		_, err = m.drain(flowing, new([]formerPage), func(p page, stream [8]byte) {
+			found.merge(p, stream)
+			patience.Renew(flowing, 0)
+		})
+		if more = err != nil && flowing.Err() != nil; more {
+			more, err = m.reader.HasMore(ctx, m.heads)
 		}
+		cancel()
 	}
 	if errors.Is(err, client.ErrIncomplete) {
 		err = nil

@@ -72,12 +72,17 @@ func TestARollbackCostsTheLogNeitherKeysNorRoom(t *testing.T) {
 	}
 }
 
-// slowToEnd yields what there is, and then waits, as a reader does in a section that has been restored.
-type slowToEnd struct{ pageReader }
+// slowToEnd yields what there is from some time on, and then waits, as a reader does in a restored section.
+type slowToEnd struct {
+	pageReader
+	from time.Time
+}
 
 func (r slowToEnd) Drain(ctx context.Context) iter.Seq2[client.Letter, error] {
 	return func(yield func(client.Letter, error) bool) {
-		r.pageReader.Drain(ctx)(yield)
+		if pause(ctx, time.Until(r.from)) == nil {
+			r.pageReader.Drain(ctx)(yield)
+		}
 		if err := pause(ctx, time.Minute); err != nil {
 			yield(client.Letter{}, err)
 		}
@@ -90,9 +95,9 @@ func TestLostKeysAreWrittenAgainBeforeADrainIsComplete(t *testing.T) {
 		rollBack := u.backUp()
 		u.useAll(100)
 		fresh, _ := u.log.newReader()
-		u.log.newReader = func() (pageReader, error) { return slowToEnd{fresh}, nil }
-		rollBack()
 		began := time.Now()
+		u.log.newReader = func() (pageReader, error) { return slowToEnd{fresh, began.Add(1500 * time.Millisecond)}, nil }
+		rollBack()
 		u.settle(nil)
 		if took := time.Since(began); took > 5*time.Second {
 			t.Errorf("that takes %v", took)
