@@ -6,36 +6,41 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 func (u *user) answer(from client.Identity, ids ...quorum.Hash) {
-	var answers []answer
+	var answers []keylog.Answer
 	for _, id := range ids {
-		answers = append(answers, answer{pair{"", from}, id, replyKind})
+		answers = append(answers, keylog.Answer{Pair: keylog.Pair{Scope: "", To: from}, ID: id, Kind: keylog.ReplyKind})
 	}
 	u.check(u.log.markAnswers(u.ctx, answers))
 	u.settle(nil)
 }
 
-func (u *user) marks() int { return len(u.log.keys.upTo(^uint64(0)).Marks) }
+func (u *user) marks() int { return len(u.log.keys.UpTo(^uint64(0)).Marks) }
 
 // The answer comes to a copy that has not read of the message.
 func TestAnAnswersMarkLastsAsLongAsItsKey(t *testing.T) {
 	id := quorum.Hash{1}
-	message := &place{Position: mail.Position{Number: 1, Hash: id}}
+	message := &keylog.Place{Position: mail.Position{Number: 1, Hash: id}}
 	for name, c := range map[string]struct {
-		place *place
+		place *keylog.Place
 		early bool
-	}{"AfterTheReceipt": {message, false}, "BeforeTheReceipt": {message, true}, "BeforeAFilesReceipt": {new(place), true}} {
+	}{
+		"AfterTheReceipt": {message, false}, "BeforeTheReceipt": {message, true}, "BeforeAFilesReceipt": {new(keylog.Place), true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			withUser(t, LeastMailbox, func(u *user) {
 				reader := &user{fakeMailbox: u.fakeMailbox, t: t}
 				reader.restart()
-				u.settle([]offer{{entry{Key: "a", To: bob, Place: c.place}}})
+				u.settle([]keylog.Offer{{Entry: keylog.Entry{Key: "a", To: bob, Place: c.place}}})
 				steps := []func(){func() {
-					u.log.receipts["a"] = entry{Key: "a", To: bob, Receipt: &receipt{ID: id, Verified: time.Now()}}
+					u.log.Receipts["a"] = keylog.Entry{
+						Key: "a", To: bob, Receipt: &keylog.Receipt{ID: id, Verified: time.Now()},
+					}
 					u.settle(nil)
 				}, func() { reader.answer(bob, id) }}
 				if c.early {
@@ -48,7 +53,7 @@ func TestAnAnswersMarkLastsAsLongAsItsKey(t *testing.T) {
 					u.forget(100)
 				}
 				u.restart()
-				if !u.log.keys.hasMark(markOf("a", id, replyKind)) || u.marks() != 1 {
+				if !u.log.keys.HasMark(keylog.MarkOf("a", id, keylog.ReplyKind)) || u.marks() != 1 {
 					t.Errorf("the log lacks the mark, or has others: %d", u.marks())
 				}
 				u.live = []string{"a"}
@@ -64,9 +69,11 @@ func TestAnAnswersMarkLastsAsLongAsItsKey(t *testing.T) {
 func TestAnswersToNoKeyTakeBoundedRoomInTheLog(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
 		id, filesRecipient := quorum.Hash{1}, client.Identity{7}
-		u.settle([]offer{
-			{entry{Key: "a", To: bob, Place: &place{Position: mail.Position{Number: 1, Hash: id}}}},
-			{entry{Key: "file", To: filesRecipient, Place: new(place)}},
+		u.settle([]keylog.Offer{
+			{
+				Entry: keylog.Entry{Key: "a", To: bob, Place: &keylog.Place{Position: mail.Position{Number: 1, Hash: id}}},
+			},
+			{Entry: keylog.Entry{Key: "file", To: filesRecipient, Place: new(keylog.Place)}},
 		})
 		u.answer(client.Identity{9}, id)
 		if u.answer(bob, quorum.Hash{2}); u.marks() > 0 {
@@ -75,7 +82,7 @@ func TestAnswersToNoKeyTakeBoundedRoomInTheLog(t *testing.T) {
 		for i := range byte(100) {
 			u.answer(filesRecipient, quorum.Hash{3, i}, quorum.Hash{4, i})
 		}
-		if u.marks() != maxMarks {
+		if u.marks() != keylog.MaxMarks {
 			t.Errorf("a file has %d marks", u.marks())
 		}
 	})
@@ -83,7 +90,7 @@ func TestAnswersToNoKeyTakeBoundedRoomInTheLog(t *testing.T) {
 
 func TestAMarkThatARollbackLosesIsWrittenAgain(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
-		u.settle([]offer{{entry{Key: "file", To: bob, Place: new(place)}}})
+		u.settle([]keylog.Offer{{Entry: keylog.Entry{Key: "file", To: bob, Place: new(keylog.Place)}}})
 		rollBack := u.backUp()
 		u.answer(bob, quorum.Hash{1})
 		rollBack()
@@ -96,7 +103,7 @@ func TestAMarkThatARollbackLosesIsWrittenAgain(t *testing.T) {
 
 func TestAnAcknowledgementWaitsForItsMark(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
-		u.settle([]offer{{entry{Key: "file", To: bob, Place: new(place)}}})
+		u.settle([]keylog.Offer{{Entry: keylog.Entry{Key: "file", To: bob, Place: new(keylog.Place)}}})
 		k := &keeper{keyLog: u.log, chores: newChoreList(), keeping: u.ctx}
 		letter := &client.Letter{From: bob, Proof: client.BySection, Envelope: mail.Envelope{Answers: quorum.Hash{1}}}
 		a, _ := answerIn(letter, "")
@@ -120,13 +127,15 @@ func TestAnAcknowledgementWaitsForItsMark(t *testing.T) {
 func TestTheAnswersOfAJournalAreMarked(t *testing.T) {
 	g := open(t, offline(t))
 	e := receiptOfA.Entries[0]
-	e.Receipt = &receipt{ID: quorum.Hash{1}}
-	g.hear(contents{Entries: []entry{e}})
+	e.Receipt = &keylog.Receipt{ID: quorum.Hash{1}}
+	g.hear(keylog.Contents{Entries: []keylog.Entry{e}})
 	check(t, g.journal.adopt(&e))
 	check(t, g.journal.keepAnswer(replyBucket, answerKey(e.Receipt.ID, bob), []byte("{}")))
 	_, err := g.keys.reconciler.sift(map[string]bool{"a": true})
 	check(t, err)
-	if due := g.keys.chores.take().answers; len(due) != 1 || !due[answer{e.pair(), e.Receipt.ID, replyKind}] {
+	if due := g.keys.chores.take().answers; len(due) != 1 || !due[keylog.Answer{
+		Pair: e.Pair(), ID: e.Receipt.ID, Kind: keylog.ReplyKind,
+	}] {
 		t.Errorf("marks are due for %v", due)
 	}
 }

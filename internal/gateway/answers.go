@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -51,7 +52,7 @@ func (g *Gateway) deliveredRecord(ctx context.Context, r *http.Request) (*record
 // aboutAnswer serves a call that waits for an answer to a message. If the mailbox has none by then, it answers
 // 410 if the log has the answer's mark, and otherwise 204.
 func (g *Gateway) aboutAnswer(
-	kind answerKind, serve func(ctx, patience context.Context, w http.ResponseWriter, r *record) error,
+	kind keylog.AnswerKind, serve func(ctx, patience context.Context, w http.ResponseWriter, r *record) error,
 ) route {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel, err := waiting(r)
@@ -65,13 +66,13 @@ func (g *Gateway) aboutAnswer(
 		if err != nil {
 			return err
 		}
-		if e, stage := g.keys.inLog(kept.Key); stage == arrived && kept.Dossier == nil {
+		if e, stage := g.keys.inLog(kept.Key); stage == keylog.Arrived && kept.Dossier == nil {
 			if err := g.journal.mustSave(g.journal.adopt(&e)); err != nil {
 				return err
 			}
 		}
-		mark := markOf(g.keys.scope+kept.Key, kept.Receipt.ID, kind)
-		if g.keys.keyLog.keys.hasMark(mark) {
+		mark := keylog.MarkOf(g.keys.scope+kept.Key, kept.Receipt.ID, kind)
+		if g.keys.keyLog.keys.HasMark(mark) {
 			ctx = expired(errNoReceiptYet) // it has come, so one look is enough
 		}
 		err = serve(r.Context(), ctx, w, kept)
@@ -81,7 +82,7 @@ func (g *Gateway) aboutAnswer(
 		if !errors.Is(err, client.ErrNoAnswer) {
 			return err
 		}
-		if g.keys.learnOfCopies(r.Context(), kept.Key); g.keys.keyLog.keys.hasMark(mark) {
+		if g.keys.learnOfCopies(r.Context(), kept.Key); g.keys.keyLog.keys.HasMark(mark) {
 			const text = "the %v has come and has left the mailbox, and only another copy of the gateway's state has it"
 			return problem{fmt.Errorf(text, kind), http.StatusGone}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // The client saves each message and holds it, and the gateway lets it go once the log has granted it its key. So
@@ -36,10 +37,10 @@ func newKeyView(config *Config, j *journal) *keyView {
 }
 
 // ahead adds to some chores what only the journal knows of the identity's entries in the log, as after a kill.
-func (v *keyView) ahead(entries []entry, c *chores) error {
+func (v *keyView) ahead(entries []keylog.Entry, c *chores) error {
 	var keys, receipted []string
 	for _, e := range entries {
-		_, key := splitScope(e.Key)
+		_, key := keylog.SplitScope(e.Key)
 		keys = append(keys, key)
 		if e.Receipt != nil {
 			receipted = append(receipted, key)
@@ -56,12 +57,14 @@ func (v *keyView) ahead(entries []entry, c *chores) error {
 }
 
 // entry returns what the log is to say of a record.
-func (v *keyView) entry(r *record) entry {
-	return entry{Key: v.scope + r.Key, To: r.To, Digest: r.Digest, Receipt: r.Receipt}
+func (v *keyView) entry(r *record) keylog.Entry {
+	return keylog.Entry{Key: v.scope + r.Key, To: r.To, Digest: r.Digest, Receipt: r.Receipt}
 }
 
 // inLog returns what the log is known to say of one of the identity's keys.
-func (v *keyView) inLog(key string) (entry, stage) { return v.keyLog.keys.get(v.scope + key) }
+func (v *keyView) inLog(key string) (keylog.Entry, keylog.Stage) {
+	return v.keyLog.keys.Get(v.scope + key)
+}
 
 // hasEnded reports whether a message has its outcome, or has been withdrawn.
 func hasEnded(sending *client.Sending) bool {
@@ -80,7 +83,7 @@ func expired(cause error) context.Context {
 // Until the log has been read, the journal's word for that is enough.
 func (v *keyView) logged(r *record) bool {
 	_, stage := v.inLog(r.Key)
-	return r.State != delivered || stage >= arrived || r.wasLogged && !v.keyLog.wasRead.Load()
+	return r.State != delivered || stage >= keylog.Arrived || r.wasLogged && !v.keyLog.wasRead.Load()
 }
 
 // awaitLogged waits until a record may be told.
@@ -89,7 +92,7 @@ func (v *keyView) awaitLogged(ctx context.Context, r *record) error {
 		return v.journal.mustSave(v.journal.db.Check())
 	}
 	for noted := false; ; noted = true {
-		change := v.keyLog.keys.nextChange()
+		change := v.keyLog.keys.NextChange()
 		if v.logged(r) {
 			return nil
 		}
@@ -108,8 +111,8 @@ func (v *keyView) current(key string) (*record, error) {
 	r, err := v.journal.get(key)
 	e, stage := v.inLog(key)
 	switch {
-	case stage == free, err == nil && r.State == pending:
-	case stage == spent:
+	case stage == keylog.Free, err == nil && r.State == pending:
+	case stage == keylog.Spent:
 		if err == nil { // another copy has deleted it
 			_ = v.journal.forget(key) // which only saves room
 		}
@@ -117,7 +120,7 @@ func (v *keyView) current(key string) (*record, error) {
 	case isUnused(r, err):
 		r, err = &record{Key: key}, nil
 		r.adopt(&e)
-	case err == nil && r.State == unknown && stage == arrived:
+	case err == nil && r.State == unknown && stage == keylog.Arrived:
 		r.adopt(&e)
 	}
 	return r, err
@@ -131,7 +134,7 @@ func isUnused(r *record, err error) bool {
 // learnOfCopies waits briefly for a reading of the log, if a key is delivered or the log has not been read.
 // Another copy may have deleted the key, or have claimed it for a message that new ones must not overtake.
 func (v *keyView) learnOfCopies(ctx context.Context, key string) {
-	if _, stage := v.inLog(key); stage == arrived || !v.keyLog.wasRead.Load() {
+	if _, stage := v.inLog(key); stage == keylog.Arrived || !v.keyLog.wasRead.Load() {
 		v.waitBriefly(ctx, func() { _ = v.reread(v.open) }) // it fails only as the gateway ends
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -21,16 +22,18 @@ func (g *Gateway) end(outcome state) {
 }
 
 // hear has the gateway know what some page says.
-func (g *Gateway) hear(c contents) {
-	g.keys.keyLog.keys.merge(page{Kind: whole, contents: c}, [8]byte{})
+func (g *Gateway) hear(c keylog.Contents) {
+	g.keys.keyLog.keys.Merge(keylog.Page{Kind: keylog.Whole, Contents: c}, [8]byte{})
 }
 
 // The key in these tests is "a", and its content "hello".
 var (
 	hello      = sha256.Sum256([]byte("hello"))
-	claimOfA   = contents{Entries: []entry{{Key: "a", To: bob, Digest: hello}}}
-	receiptOfA = contents{Entries: []entry{{Key: "a", To: bob, Digest: hello, Receipt: &receipt{}}}}
-	deletedA   = contents{Spent: blocksOf([]string{"a"})}
+	claimOfA   = keylog.Contents{Entries: []keylog.Entry{{Key: "a", To: bob, Digest: hello}}}
+	receiptOfA = keylog.Contents{
+		Entries: []keylog.Entry{{Key: "a", To: bob, Digest: hello, Receipt: &keylog.Receipt{}}},
+	}
+	deletedA = keylog.Contents{Spent: keylog.BlocksOf([]string{"a"})}
 )
 
 // expect makes a call about the key. A post has some content.
@@ -59,7 +62,7 @@ func TestNoDeliveryIsToldBeforeTheLogHasIt(t *testing.T) {
 	g := open(t, offline(t))
 	g.sender.submit(posted("a", bob, []byte("hello")))
 	g.end(delivered)
-	for i, said := range []contents{claimOfA, receiptOfA} {
+	for i, said := range []keylog.Contents{claimOfA, receiptOfA} {
 		g.hear(said)
 		g.expect(t, []int{http.StatusAccepted, http.StatusOK}[i], "GET")
 		// The file is no real one, so it is enough that it is looked at.
@@ -109,7 +112,7 @@ func TestARefusedKey(t *testing.T) {
 		g.expect(t, http.StatusAccepted, "POST", "hello")
 	})
 	t.Run("MayHaveBeenUsedByAnotherCopy", func(t *testing.T) {
-		for status, said := range map[int]contents{410: claimOfA, 200: receiptOfA, 404: deletedA} {
+		for status, said := range map[int]keylog.Contents{410: claimOfA, 200: receiptOfA, 404: deletedA} {
 			g := refusing(t)
 			g.keys.reread = func(context.Context) error { g.hear(said); return nil }
 			g.expect(t, status, "GET")

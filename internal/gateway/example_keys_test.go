@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func TestTheExampleDeviceLeavesRoomInTheLog(t *testing.T) {
 	}
 	keys := slices.Compact(slices.Sorted(strings.FieldsSeq(string(out))))
 	size := 0
-	for _, b := range blocksOf(keys) {
+	for _, b := range keylog.BlocksOf(keys) {
 		size += len(wire.Encode(&b))
 	}
 	if len(keys) != 4000 || size > len(keys)/10 {

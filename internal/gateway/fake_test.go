@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -85,7 +86,9 @@ func (b *fakeMailbox) newLog() *keyLog {
 // snapshot returns a copy of the memory of a log that is at rest, with the same term and the same streams.
 func (b *fakeMailbox) snapshot(l *keyLog) *keyLog {
 	c := b.newLog()
-	c.term, c.receipts, c.deletions = l.term, maps.Clone(l.receipts), maps.Clone(l.deletions)
+	c.keys = l.keys.Clone()
+	c.Replica = keylog.NewReplica(c.keys)
+	c.Term, c.Receipts, c.Deletions = l.Term, maps.Clone(l.Receipts), maps.Clone(l.Deletions)
 	c.letters, c.heads, c.missed = l.letters, maps.Clone(l.heads), l.missed
 	c.letters.all, c.letters.streams = slices.Clone(l.letters.all), maps.Clone(l.letters.streams)
 	c.letters.sizes = maps.Clone(l.letters.sizes)
@@ -93,16 +96,6 @@ func (b *fakeMailbox) snapshot(l *keyLog) *keyLog {
 	c.posted, c.reader = l.posted, &fakeReader{box: b, yielded: maps.Clone(reader.yielded), lost: reader.lost}
 	for i, w := range l.writers {
 		b.locked(func() { c.writers[i] = new(*w.(*fakeWriter)) })
-	}
-	from, to := l.keys, c.keys
-	to.spent, to.factSize = maps.Clone(from.spent), from.factSize
-	to.newest, to.whole, to.edition = from.head()
-	to.wholeEdition, to.opened = from.wholeEdition, maps.Clone(from.opened)
-	for t, claims := range from.claims {
-		to.claims[t] = maps.Clone(claims)
-	}
-	for id, receipts := range from.receipts {
-		to.receipts[id] = slices.Clone(receipts)
 	}
 	return c
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -34,7 +35,7 @@ const formerSeal, formerHorizon = "#seal", "#"
 const formerDeleted = 3 // the stage
 
 type formerEntry struct {
-	entry
+	keylog.Entry
 	use formerUse
 	// count grows with each use of the key, and stage within a use.
 	count uint64
@@ -72,7 +73,7 @@ func appendFormerPage(pages []formerPage, payload []byte) ([]formerPage, error) 
 		wire.List(c, &p.entries, mail.MaxPayload)
 	}))
 	if err != nil {
-		return nil, logFormatError(0, "to begin a new log, start it with a higher --key-log, such as 2: "+
+		return nil, keylog.FormatError(0, "to begin a new log, start it with a higher --key-log, such as 2: "+
 			"it then sends its pending mail, and knows only the keys that are in its directory")
 	}
 	return append(pages, p), nil
@@ -103,35 +104,36 @@ func lastEntries(pages []formerPage) map[string]formerEntry {
 
 // convert merges what some pages say as one page of edition 0, in the term before all others. Cleaning writes it anew.
 // The pages of a later format must have been merged, since a key that they have may have been used again.
-func (pending formerUses) convert(pages []formerPage, keys *keySet) {
+func (pending formerUses) convert(pages []formerPage, keys *keylog.Set) {
 	if len(pages) == 0 {
 		return
 	}
-	last, p := lastEntries(pages), page{Kind: whole}
+	last, p := lastEntries(pages), keylog.Page{Kind: keylog.Whole}
 	var deleted []string
 	for key, e := range last {
 		use := pending[key]
 		_, repeat := last[fmt.Sprintf("#%x", use.Ticket)] // that entry says that the ticket is done with
 		usedAgain := use.Stamp > e.use.Stamp && use.Ticket != e.use.Ticket && !repeat
-		switch _, stage := keys.get(key); {
-		case stage != free:
+		switch _, stage := keys.Get(key); {
+		case stage != keylog.Free:
 		case key == formerHorizon: // kept for good, since a backup from before it can come at any time
-			p.Entries = append(p.Entries, entry{Key: key, Salt: e.count, Receipt: &receipt{Verified: time.UnixMilli(0)}})
+			receipt := &keylog.Receipt{Verified: time.UnixMilli(0)}
+			p.Entries = append(p.Entries, keylog.Entry{Key: key, Salt: e.count, Receipt: receipt})
 		case e.stage != formerDeleted:
-			p.Entries = append(p.Entries, e.entry)
+			p.Entries = append(p.Entries, e.Entry)
 		case !usedAgain:
 			deleted = append(deleted, key)
 		}
 	}
-	p.Spent = blocksOf(deleted)
-	keys.merge(p, p.Term.Stream)
+	p.Spent = keylog.BlocksOf(deleted)
+	keys.Merge(p, p.Term.Stream)
 }
 
 // doubted returns the keys that another copy may have used and deleted so long ago that the log has forgotten it.
-func (pending formerUses) doubted(keys *keySet) (doubted []string) {
-	horizon, _ := keys.get(formerHorizon)
+func (pending formerUses) doubted(keys *keylog.Set) (doubted []string) {
+	horizon, _ := keys.Get(formerHorizon)
 	for key, use := range pending {
-		if _, stage := keys.get(key); stage == free && use.Stamp <= horizon.Salt {
+		if _, stage := keys.Get(key); stage == keylog.Free && use.Stamp <= horizon.Salt {
 			doubted = append(doubted, key)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -15,14 +16,16 @@ import (
 
 func TestWhatALogOfFormat1SaysOfEachKey(t *testing.T) {
 	used := func(key string, count uint64) formerEntry {
-		return formerEntry{entry: entry{Key: key, Receipt: &receipt{}}, count: count, stage: 2}
+		return formerEntry{Entry: keylog.Entry{Key: key, Receipt: &keylog.Receipt{}}, count: count, stage: 2}
 	}
 	deleted := func(key string, count uint64) formerEntry {
-		return formerEntry{entry{Key: key}, formerUse{Ticket: 1, Stamp: 200}, count, formerDeleted}
+		return formerEntry{keylog.Entry{Key: key}, formerUse{Ticket: 1, Stamp: 200}, count, formerDeleted}
 	}
 	pages := []formerPage{
 		{epoch: 7, entries: []formerEntry{
-			deleted(formerSeal, 7), deleted(formerHorizon, 100), {entry: entry{Key: "leaving"}}, used("reused", 1),
+			deleted(formerSeal, 7), deleted(formerHorizon, 100), {
+				Entry: keylog.Entry{Key: "leaving"},
+			}, used("reused", 1),
 			deleted("deleted", 0), deleted("pending anew", 0), deleted("pending before", 0), deleted("the same use", 0),
 			deleted("a repeat", 0), deleted("#3", 0), deleted("used since", 0),
 		}},
@@ -33,14 +36,17 @@ func TestWhatALogOfFormat1SaysOfEachKey(t *testing.T) {
 		"pending anew": {2, 300}, "pending before": {2, 150}, "the same use": {1, 300}, "a repeat": {3, 300},
 		"ancient": {2, 50}, "new": {2, 150},
 	}
-	keys := newKeySet()
-	keys.merge(page{contents: contents{Entries: []entry{{Key: "used since", Receipt: &receipt{}}}}}, [8]byte{})
+	keys := keylog.NewSet()
+	keys.Merge(keylog.Page{
+		Contents: keylog.Contents{Entries: []keylog.Entry{{Key: "used since", Receipt: &keylog.Receipt{}}}},
+	}, [8]byte{})
 	pending.convert(pages, keys)
-	for key, want := range map[string]stage{
-		"leaving": claimed, "reused": arrived, "used since": arrived, "void": free, "pending anew": free,
-		"deleted": spent, "pending before": spent, "the same use": spent, "a repeat": spent,
+	for key, want := range map[string]keylog.Stage{
+		"leaving": keylog.Claimed, "reused": keylog.Arrived, "used since": keylog.Arrived,
+		"void": keylog.Free, "pending anew": keylog.Free,
+		"deleted": keylog.Spent, "pending before": keylog.Spent, "the same use": keylog.Spent, "a repeat": keylog.Spent,
 	} {
-		if _, got := keys.get(key); got != want {
+		if _, got := keys.Get(key); got != want {
 			t.Errorf("%s has stage %d, want %d", key, got, want)
 		}
 	}

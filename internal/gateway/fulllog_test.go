@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // fillWithABacklog claims long keys until the log is full, each batch's receipts coming so many batches later.
@@ -17,16 +17,18 @@ func (u *user) fillWithABacklog(lag int, wait func()) {
 	for !u.log.isFull() {
 		if late := len(batches) - lag; late >= 0 {
 			for _, key := range batches[late] {
-				u.log.receipts[key] = entry{Key: key, Receipt: &receipt{Verified: time.Now()}}
+				u.log.Receipts[key] = keylog.Entry{Key: key, Receipt: &keylog.Receipt{Verified: time.Now()}}
 			}
 		}
-		var offers []offer
-		for _, key := range randomKeys(maxClaims) {
-			offers = append(offers, offer{entry{Key: strings.Repeat(key, 6), Place: new(place)}})
+		var offers []keylog.Offer
+		for _, key := range randomKeys(keylog.MaxClaims) {
+			offers = append(offers, keylog.Offer{
+				Entry: keylog.Entry{Key: strings.Repeat(key, 6), Place: new(keylog.Place)},
+			})
 		}
 		var keys []string
 		for i, verdict := range u.settle(offers) {
-			if verdict == granted {
+			if verdict == keylog.Granted {
 				keys = append(keys, offers[i].Key)
 			}
 		}
@@ -73,9 +75,9 @@ func TestDeletionsFreeALogThatABacklogHasFilled(t *testing.T) {
 }
 
 // grant makes offers until the log grants no more, and returns those that it has granted.
-func (u *user) grant(offers []offer) []offer {
+func (u *user) grant(offers []keylog.Offer) []keylog.Offer {
 	for count := 0; ; {
-		more := slices.Index(append(u.settle(offers[count:]), undecided), undecided)
+		more := slices.Index(append(u.settle(offers[count:]), keylog.Undecided), keylog.Undecided)
 		if more == 0 {
 			return offers[:count]
 		}
@@ -91,9 +93,9 @@ func TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts(t *testing.T) {
 	for count := 600; count <= 7200; count += 600 {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			withUser(t, 1<<20, func(u *user) {
-				var offers []offer
+				var offers []keylog.Offer
 				for _, key := range randomKeys(count) {
-					offers = append(offers, offer{entry{Key: key, Place: new(place)}})
+					offers = append(offers, keylog.Offer{Entry: keylog.Entry{Key: key, Place: new(keylog.Place)}})
 				}
 				claimed := u.grant(offers)
 				for restarts := range 12 {
@@ -103,7 +105,7 @@ func TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts(t *testing.T) {
 					}
 				}
 				for _, o := range claimed {
-					u.log.receipts[o.Key] = entry{Key: o.Key, Receipt: &receipt{Verified: time.Now()}}
+					u.log.Receipts[o.Key] = keylog.Entry{Key: o.Key, Receipt: &keylog.Receipt{Verified: time.Now()}}
 					u.live = append(u.live, o.Key)
 				}
 				u.isWhole()
@@ -123,7 +125,7 @@ func TestABacklogIsSentAndRecordedHoweverOftenItsGatewayRestarts(t *testing.T) {
 // Each writer that is refused goes on offering its pages, which a section without room must be spared.
 func TestASectionThatRefusesEverySenderGetsNoCrowdOfSpares(t *testing.T) {
 	withUser(t, 1<<20, func(u *user) {
-		u.use(randomKeys(2 * deletionBatch)...)
+		u.use(randomKeys(2 * keylog.DeletionBatch)...)
 		u.locked(func() { u.closed = true })
 		u.forget(len(u.live))
 		u.locked(func() { u.closed = false })
@@ -137,23 +139,16 @@ func TestASectionThatRefusesEverySenderGetsNoCrowdOfSpares(t *testing.T) {
 // A rival has opened a term, and may yet make it whole without the claim that came after its reading.
 func TestAReadingGrantsOnlyClaimsThatEveryLaterTermHasSeen(t *testing.T) {
 	withUser(t, 1<<20, func(u *user) {
-		offers := []offer{{entry{Key: "early"}}, {entry{Key: "late"}}}
+		offers := []keylog.Offer{{Entry: keylog.Entry{Key: "early"}}, {Entry: keylog.Entry{Key: "late"}}}
 		u.settle(offers[:1])
 		first := u.log
 		u.restart()
-		u.log.term = term{Count: first.term.Count + 1}
-		u.check(u.log.confirm(u.ctx, opening, contents{}))
-		u.check(first.writeAs(u.ctx, whole, first.newClaims(offers)))
+		u.log.Term = keylog.Term{Count: first.Term.Count + 1}
+		u.check(u.log.confirm(u.ctx, keylog.Opening, keylog.Contents{}))
+		u.check(first.writeAs(u.ctx, keylog.Whole, first.NewClaims(offers)))
 		verdicts, err := first.grantByReading(u.ctx, offers)
-		if err != nil || !slices.Equal(verdicts, []verdict{granted, undecided}) {
+		if err != nil || !slices.Equal(verdicts, []keylog.Verdict{keylog.Granted, keylog.Undecided}) {
 			t.Errorf("the verdicts are %v: %v", verdicts, err)
 		}
 	})
-}
-
-func TestAnOpeningOfFormat3IsRead(t *testing.T) {
-	p, err := decodePage(wire.Join([]byte{0, 3}, &page{Edition: 7, Kind: opening, Term: term{Count: 2}}))
-	if err != nil || p.Kind != opening || p.Term.Count != 2 {
-		t.Errorf("got %+v, %v", p, err)
-	}
 }

@@ -8,12 +8,12 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // briefWait is how long the log may hold up what a gateway that is cut off must still do.
@@ -40,12 +40,6 @@ func scopeOf(identity client.Identity) string {
 	return base64.RawURLEncoding.EncodeToString(identity[:15]) + " "
 }
 
-// splitScope divides a key of the log. The scope of the log's owner is empty.
-func splitScope(scoped string) (scope, key string) {
-	end := strings.IndexByte(scoped, ' ') + 1
-	return scoped[:end], scoped[end:]
-}
-
 // held is a message that awaits its verdict.
 type held struct {
 	record  *record
@@ -57,9 +51,9 @@ type held struct {
 type chores struct {
 	joined    []*keyView // whose journals may be ahead of the log
 	held      []held     // in order for each recipient
-	receipts  []entry
+	receipts  []keylog.Entry
 	deletions []string
-	answers   map[answer]bool
+	answers   map[keylog.Answer]bool
 	asked     bool          // somebody waits for a reading
 	done      chan struct{} // is closed once they are settled
 }
@@ -72,7 +66,9 @@ type choreList struct {
 	wake  chan struct{}
 }
 
-func newChores() *chores { return &chores{answers: map[answer]bool{}, done: make(chan struct{})} }
+func newChores() *chores {
+	return &chores{answers: map[keylog.Answer]bool{}, done: make(chan struct{})}
+}
 
 func newChoreList() *choreList {
 	return &choreList{taken: newChores(), next: newChores(), wake: make(chan struct{}, 1)}
@@ -96,7 +92,7 @@ func (l *choreList) take() *chores {
 }
 
 // settling returns the channel of the chores that have an answer, unless those are long settled.
-func (l *choreList) settling(a answer) <-chan struct{} {
+func (l *choreList) settling(a keylog.Answer) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range []*chores{l.taken, l.next} {
@@ -145,9 +141,9 @@ func (k *keeper) catchUp(joined []*keyView) error {
 	if len(joined) == 0 {
 		return nil
 	}
-	keys, byScope := k.keyLog.keys, map[string][]entry{}
-	for _, e := range keys.upTo(math.MaxUint64).Entries {
-		scope, _ := splitScope(e.Key)
+	keys, byScope := k.keyLog.keys, map[string][]keylog.Entry{}
+	for _, e := range keys.UpTo(math.MaxUint64).Entries {
+		scope, _ := keylog.SplitScope(e.Key)
 		byScope[scope] = append(byScope[scope], e)
 	}
 	ahead := &chores{deletions: k.keyLog.former.doubted(keys)}
@@ -163,18 +159,18 @@ func (k *keeper) catchUp(joined []*keyView) error {
 // settleChores returns the messages that have no verdict yet.
 func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
 	for _, e := range c.receipts {
-		k.keyLog.receipts[e.Key] = e
+		k.keyLog.Receipts[e.Key] = e
 	}
 	for _, key := range c.deletions {
-		k.keyLog.deletions[key] = true
+		k.keyLog.Deletions[key] = true
 	}
 	if err := k.keyLog.markAnswers(k.keeping, slices.Collect(maps.Keys(c.answers))); err != nil {
 		return nil, err
 	}
 	c.held = slices.DeleteFunc(c.held, func(h held) bool { return hasEnded(h.sending) })
-	offers := make([]offer, len(c.held))
+	offers := make([]keylog.Offer, len(c.held))
 	for i, h := range c.held {
-		offers[i].entry = h.owner.keys.entry(h.record)
+		offers[i].Entry = h.owner.keys.entry(h.record)
 		offers[i].Salt, offers[i].Place = h.sending.Message.Salt, placeOf(h.sending, h.record.Envelope)
 	}
 	verdicts, err := k.keyLog.settle(k.keeping, offers, c.asked)
@@ -183,11 +179,11 @@ func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
 	}
 	for i, h := range c.held {
 		switch verdicts[i] {
-		case granted:
+		case keylog.Granted:
 			h.sending.Release()
-		case taken:
+		case keylog.Taken:
 			err = errors.Join(err, h.owner.takeBack(h.record.To, h.sending))
-		case undecided:
+		case keylog.Undecided:
 			waiting = append(waiting, h)
 		}
 	}

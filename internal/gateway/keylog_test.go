@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 )
 
@@ -46,11 +46,11 @@ func (u *user) restart() {
 	old := u.log
 	u.log = u.newLog()
 	if u.check(u.log.read(u.ctx)); old != nil {
-		u.log.deletions = old.deletions
+		u.log.Deletions = old.Deletions
 	}
 }
 
-func (u *user) settle(offers []offer) []verdict {
+func (u *user) settle(offers []keylog.Offer) []keylog.Verdict {
 	verdicts, err := u.log.settle(u.ctx, offers, false)
 	for again := err == nil; again && err == nil; {
 		again, err = u.log.tidy(u.ctx)
@@ -61,13 +61,13 @@ func (u *user) settle(offers []offer) []verdict {
 
 // use sends as many of some keys as the log grants, and returns how many that is.
 func (u *user) use(keys ...string) (count int) {
-	offers := make([]offer, len(keys))
+	offers := make([]keylog.Offer, len(keys))
 	for i, key := range keys {
-		offers[i].entry = entry{Key: key, Salt: rand.Uint64()}
+		offers[i].Entry = keylog.Entry{Key: key, Salt: rand.Uint64()}
 	}
 	for i, verdict := range u.settle(offers) {
-		if verdict == granted {
-			u.log.receipts[keys[i]] = entry{Key: keys[i], Receipt: &receipt{Verified: time.Now()}}
+		if verdict == keylog.Granted {
+			u.log.Receipts[keys[i]] = keylog.Entry{Key: keys[i], Receipt: &keylog.Receipt{Verified: time.Now()}}
 			u.live, count = append(u.live, keys[i]), count+1
 		}
 	}
@@ -87,7 +87,7 @@ func (u *user) fill(batch int) {
 // forget deletes the last keys that are in use.
 func (u *user) forget(count int) {
 	for _, key := range u.live[len(u.live)-count:] {
-		u.log.deletions[key], u.spent = true, append(u.spent, key)
+		u.log.Deletions[key], u.spent = true, append(u.spent, key)
 	}
 	u.live = u.live[:len(u.live)-count]
 	u.settle(nil)
@@ -111,9 +111,9 @@ func (u *user) isWhole() {
 
 func (u *user) knowsAll() {
 	u.t.Helper()
-	for want, keys := range map[stage][]string{arrived: u.live, spent: u.spent} {
+	for want, keys := range map[keylog.Stage][]string{keylog.Arrived: u.live, keylog.Spent: u.spent} {
 		for _, key := range keys {
-			if _, stage := u.log.keys.get(key); stage != want {
+			if _, stage := u.log.keys.Get(key); stage != want {
 				u.t.Fatalf("%s is forgotten: its stage is %d, want %d", key, stage, want)
 			}
 		}
@@ -219,9 +219,9 @@ func TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne(t *testing.T) {
 		u.restart()
 		u.use("a")
 		u.forget(1)
-		offers := []offer{{entry: entry{Key: "a", Salt: 1}}, {entry: entry{Key: "b", Salt: 2}}}
+		offers := []keylog.Offer{{Entry: keylog.Entry{Key: "a", Salt: 1}}, {Entry: keylog.Entry{Key: "b", Salt: 2}}}
 		verdicts, err := late.settle(u.ctx, offers, false)
-		if _, stage := late.keys.get("b"); err != nil || verdicts[0] != taken || stage != free {
+		if _, stage := late.keys.Get("b"); err != nil || verdicts[0] != keylog.Taken || stage != keylog.Free {
 			t.Errorf("the verdicts are %v, and the later key's stage is %d: %v", verdicts, stage, err)
 		}
 	})
@@ -230,12 +230,12 @@ func TestALatePostOfADeletedKeyIsNotSentAndLosesNoLaterOne(t *testing.T) {
 // The original has sent the first message and deleted its key, and was lost before it sent the second.
 func TestAMessageBehindADeletedKeyIsSentFromABackup(t *testing.T) {
 	withUser(t, 1<<20, func(u *user) {
-		offers := []offer{{entry: entry{Key: "a", Salt: 1}}, {entry: entry{Key: "b", Salt: 2}}}
+		offers := []keylog.Offer{{Entry: keylog.Entry{Key: "a", Salt: 1}}, {Entry: keylog.Entry{Key: "b", Salt: 2}}}
 		u.settle(offers)
 		u.live = []string{"a"}
 		u.forget(1)
 		u.restart()
-		if verdicts := u.settle(offers); !slices.Equal(verdicts, []verdict{granted, granted}) {
+		if verdicts := u.settle(offers); !slices.Equal(verdicts, []keylog.Verdict{keylog.Granted, keylog.Granted}) {
 			t.Errorf("the verdicts are %v", verdicts)
 		}
 	})
@@ -244,9 +244,9 @@ func TestAMessageBehindADeletedKeyIsSentFromABackup(t *testing.T) {
 // The claims take several pages, and the copy that restates them is killed when only the first has arrived.
 func TestATermCountsOnlyOnceItIsWhole(t *testing.T) {
 	withUser(t, 1<<30, func(u *user) {
-		var offers []offer
-		for _, key := range randomKeys(2 * maxClaims) {
-			offers = append(offers, offer{entry: entry{Key: key}})
+		var offers []keylog.Offer
+		for _, key := range randomKeys(2 * keylog.MaxClaims) {
+			offers = append(offers, keylog.Offer{Entry: keylog.Entry{Key: key}})
 		}
 		u.settle(offers)
 		u.settle(offers)
@@ -254,7 +254,7 @@ func TestATermCountsOnlyOnceItIsWhole(t *testing.T) {
 		u.settle(offers[:1])
 		u.locked(func() { u.letters = u.letters[:len(u.letters)-1] })
 		u.restart()
-		if slices.Contains(u.log.judge(offers), undecided) {
+		if slices.Contains(u.log.Judge(offers), keylog.Undecided) {
 			t.Error("a claim is forgotten")
 		}
 	})
@@ -264,7 +264,9 @@ func TestAStrangersLetterIsDropped(t *testing.T) {
 	withUser(t, 1<<20, func(u *user) {
 		stranger := &fakeWriter{box: u.fakeMailbox}
 		stranger.stream.Sender[1] = 9
-		letter, _ := stranger.post(u.ctx, (&page{contents: contents{Spent: blocksOf([]string{"a"})}}).encode())
+		letter, _ := stranger.post(u.ctx, (&keylog.Page{
+			Contents: keylog.Contents{Spent: keylog.BlocksOf([]string{"a"})},
+		}).Encode())
 		letter.Delivered(u.ctx)
 		if u.use("a") != 1 || u.sizes[client.Identity{0, 9}] > 0 {
 			t.Error("the letter counts, or still takes room")
@@ -272,29 +274,9 @@ func TestAStrangersLetterIsDropped(t *testing.T) {
 	})
 }
 
-func TestOnlyTheDeletedKeysOfABlockAreSpent(t *testing.T) {
-	keys := []string{"a", "a0", "a00", "a000", "a0000", "a1", "a01", "a1000", "a2000", "7", "07", "1007", "a1b"}
-	for _, deleted := range keys {
-		set := newKeySet()
-		set.merge(page{contents: contents{Spent: blocksOf([]string{deleted})}}, [8]byte{})
-		for _, key := range keys {
-			if _, stage := set.get(key); (stage == spent) != (key == deleted) {
-				t.Errorf("%s is deleted, and the stage of %s is %d", deleted, key, stage)
-			}
-		}
-	}
-	numbers := map[string]bool{}
-	for _, n := range rand.Perm(blockSize) {
-		numbers[fmt.Sprintf("a%03d", n)] = true
-	}
-	if blocks := blocksOf(slices.Collect(maps.Keys(numbers))); len(blocks) != 1 || len(wire.Encode(&blocks[0])) != 16 {
-		t.Errorf("a whole block is %v", blocks)
-	}
-}
-
 func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	// Format 0 has no epoch between a page's edition and its entries.
-	entries := []formerEntry{{entry: entry{Key: "invoice-17"}}}
+	entries := []formerEntry{{Entry: keylog.Entry{Key: "invoice-17"}}}
 	format0 := wire.Join([]byte{1, 1}, wire.Func(func(c *wire.Coder) { wire.List(c, &entries, 1) }))
 	for want, payload := range map[string][]byte{
 		"have format 0, and this build reads 1 to 5; to begin a new log, start it with a higher --key-log": format0,
@@ -307,18 +289,5 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 				t.Errorf("got %v, want %s", err, want)
 			}
 		})
-	}
-}
-
-// One identity's later message says nothing of another's spent key, and one's taken key holds up no other's.
-func TestIdentitiesThatShareALogAreJudgedApart(t *testing.T) {
-	l, other := newKeyLog(nil), scopeOf(bob)
-	offers := []offer{{entry{Key: "a", To: bob}}, {entry{Key: other + "a", To: bob}}, {entry{Key: other + "b", To: bob}}}
-	l.keys.merge(page{Kind: whole, contents: contents{[]entry{offers[1].entry}, blocksOf([]string{"a"}), nil}}, [8]byte{})
-	if got := l.judge(offers); !slices.Equal(got, []verdict{taken, granted, undecided}) {
-		t.Errorf("the verdicts are %v", got)
-	}
-	if claims := l.newClaims(offers).Entries; len(claims) != 1 {
-		t.Errorf("the claims are %v", claims)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // refusesAPost reports what a new key is told, while the keeper has no chores.
@@ -44,7 +46,7 @@ func TestAFullLogHasRoomAsSoonAsItsKeysAreDeleted(t *testing.T) {
 
 func TestALogThatIsFullOfLiveKeysRefusesAtOnce(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
-		u.fill(maxClaims)
+		u.fill(keylog.MaxClaims)
 		began := time.Now()
 		if !u.log.staysFull(u.ctx) || time.Since(began) > 0 {
 			u.t.Errorf("a new key is taken, or has waited: %v", time.Since(began))

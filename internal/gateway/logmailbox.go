@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -28,6 +29,9 @@ const (
 	// reofferTime is how long after a cleaning the writers have to offer their refused letters again.
 	reofferTime = 15 * time.Second
 )
+
+// A page's contents and its other fields fit in a letter.
+const _ = uint(client.MaxPlaintext - 64 - keylog.PageRoom)
 
 var (
 	errLogFull = errors.New("the network has no room for more of the gateway's keys; " +
@@ -56,10 +60,10 @@ type (
 	}
 )
 
-// logMailbox carries a log's pages between a keySet and the network. One goroutine uses it, and any may ask
+// logMailbox carries a log's pages between a keylog.Set and the network. One goroutine uses it, and any may ask
 // whether it is full or unreadable.
 type logMailbox struct {
-	keys    *keySet
+	keys    *keylog.Set
 	reader  pageReader
 	writers [maxWriters]pageWriter
 	refused [maxWriters]atomic.Bool
@@ -75,7 +79,7 @@ type logMailbox struct {
 
 	wasRead atomic.Bool // some drain has been complete
 	letters letterList
-	heads   map[mail.Stream]uint64 // how far the keySet has each stream
+	heads   map[mail.Stream]uint64 // how far the keylog.Set has each stream
 	missed  uint64                 // the reader's count, after its last drain
 	posted  uint64                 // the edition of the last page that has set out from here
 }
@@ -117,7 +121,7 @@ func (m *logMailbox) staysFull(ctx context.Context) bool {
 	return false
 }
 
-// refresh returns once the keySet has all that had been written when it began, by any copy of the gateway.
+// refresh returns once the keylog.Set has all that had been written when it began, by any copy of the gateway.
 // It spares a reading unless there is a letter that it has neither read nor written.
 func (m *logMailbox) refresh(ctx context.Context) error {
 	if more, err := m.reader.HasMore(ctx, m.heads); err != nil || !more {
@@ -133,8 +137,8 @@ func (m *logMailbox) read(ctx context.Context) error {
 	defer m.unreadable.Store(nil)
 	m.late.Store(false)
 	for m.letters.unread = 0; ; {
-		gap, err := m.drain(ctx, &unmarked, func(page, [8]byte) {})
-		// A refounding may have lost letters, but not from the keySet. Only what another copy wrote can be missing.
+		gap, err := m.drain(ctx, &unmarked, func(keylog.Page, [8]byte) {})
+		// A refounding may have lost letters, but not from the keylog.Set. Only what another copy wrote can be missing.
 		_, refounded := errors.AsType[*client.RefoundedError](err)
 		if refounded && m.wasRead.Load() && maps.Equal(known, m.heads) {
 			err = nil
@@ -168,21 +172,21 @@ func (m *logMailbox) read(ctx context.Context) error {
 
 // drain merges the pages that the reader has not had, and shows each to visit, with the nonce of its stream.
 func (m *logMailbox) drain(
-	ctx context.Context, unmarked *[]formerPage, visit func(page, [8]byte),
+	ctx context.Context, unmarked *[]formerPage, visit func(keylog.Page, [8]byte),
 ) (gap bool, err error) {
 	for letter, err := range m.reader.Drain(ctx) {
 		if err != nil {
 			return false, err
 		}
-		var p page
+		var p keylog.Page
 		switch {
 		case !m.isWriter(letter.From): // anyone can write here
 			if err := m.reader.AckInStream(letter); err != nil {
 				return false, err
 			}
 			continue
-		case isMarked(letter.Payload):
-			p, err = decodePage(letter.Payload)
+		case keylog.IsMarked(letter.Payload):
+			p, err = keylog.DecodePage(letter.Payload)
 		default:
 			*unmarked, err = appendFormerPage(*unmarked, letter.Payload)
 		}
@@ -197,14 +201,14 @@ func (m *logMailbox) drain(
 	return gap, nil
 }
 
-func (m *logMailbox) merge(p page, in *mail.Message) {
-	m.keys.merge(p, in.Stream.Nonce)
+func (m *logMailbox) merge(p keylog.Page, in *mail.Message) {
+	m.keys.Merge(p, in.Stream.Nonce)
 	m.heads[in.Stream] = max(m.heads[in.Stream], in.Number())
 }
 
-// write gives pages their editions, and returns the stream that has taken the last, once the keySet has them.
+// write gives pages their editions, and returns the stream that has taken the last, once the keylog.Set has them.
 // After errNotWritten they may yet arrive, and can be written again at once. After errLogFull nothing was sent.
-func (m *logMailbox) write(ctx context.Context, pages []page) (stream [8]byte, err error) {
+func (m *logMailbox) write(ctx context.Context, pages []keylog.Page) (stream [8]byte, err error) {
 	writer, err := m.freeWriter()
 	if err != nil {
 		return stream, err
@@ -235,12 +239,12 @@ func (m *logMailbox) write(ctx context.Context, pages []page) (stream [8]byte, e
 }
 
 // post sends the first page, and the others until the mailbox refuses.
-func (m *logMailbox) post(ctx context.Context, writer pageWriter, pages []page) (posted []posting, err error) {
-	_, _, edition := m.keys.head()
+func (m *logMailbox) post(ctx context.Context, writer pageWriter, pages []keylog.Page) (posted []posting, err error) {
+	_, _, edition := m.keys.Head()
 	for i := range pages {
 		m.posted = max(m.posted, edition) + 1
 		pages[i].Edition = m.posted
-		letter, err := writer.post(ctx, pages[i].encode())
+		letter, err := writer.post(ctx, pages[i].Encode())
 		if errors.Is(err, mail.ErrMailboxFull) && i > 0 {
 			break
 		} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -54,7 +55,7 @@ func (m *logMailbox) mayOpenTerm() bool {
 	writer, err := m.freeWriter()
 	n := float64(writer + 1)
 	share := int(float64(m.letters.size) / (1 + math.Log(n)) / n)
-	return err == nil && (writer < mainWriters || m.keys.claimsFitIn(max(share/2, pageRoom/2)))
+	return err == nil && (writer < mainWriters || m.keys.ClaimsFitIn(max(share/2, keylog.PageRoom/2)))
 }
 
 func (m *logMailbox) isWriter(sender client.Identity) bool {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // callsAboutA are all the calls that can give the receipt of the key "a", and what each says once that is deleted.
@@ -148,7 +149,9 @@ func TestAGatewayThatCannotWriteItsLogIsNotReady(t *testing.T) {
 
 // After the restart no node answers. A delivery that the log never had must not be told, since a copy could deny it.
 func TestAGatewayThatRestartsInAnOutageGivesItsReceipts(t *testing.T) {
-	for want, said := range map[int]contents{http.StatusOK: receiptOfA, http.StatusServiceUnavailable: claimOfA} {
+	for want, said := range map[int]keylog.Contents{
+		http.StatusOK: receiptOfA, http.StatusServiceUnavailable: claimOfA,
+	} {
 		config := offline(t)
 		g := open(t, config)
 		g.expect(t, http.StatusAccepted, "POST", "hello")

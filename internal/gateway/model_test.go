@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 var histories = flag.Int("histories", 300, "how many random histories of a key log to try")
@@ -25,33 +26,33 @@ type world struct {
 	// cramped has copies often do without a term, as in a full log.
 	cramped bool
 	// The mailbox's lock guards these, and the copies' disks.
-	sent    map[string]uint64 // the salt of the message that has left under each key
-	lost    map[uint64]bool   // salts of the messages that were on a disk when it was lost
-	told    map[string]stage  // as far as a caller has been told that the log has each key
+	sent    map[string]uint64       // the salt of the message that has left under each key
+	lost    map[uint64]bool         // salts of the messages that were on a disk when it was lost
+	told    map[string]keylog.Stage // as far as a caller has been told that the log has each key
 	backups []backup
 }
 
 type backup struct {
-	disk   []offer
+	disk   []keylog.Offer
 	memory *keyLog // nil unless it is a snapshot
 }
 
 // gatewayCopy takes posts, and has the log decide on them, as a Gateway does.
 type gatewayCopy struct {
 	*world
-	disk   []offer // the pending messages
+	disk   []keylog.Offer // the pending messages
 	posted []string
 	kill   func()
 }
 
-func (c *gatewayCopy) sign(key string) offer {
+func (c *gatewayCopy) sign(key string) keylog.Offer {
 	to := client.Identity{key[len(key)-1] % 2}
-	return offer{entry{Key: key, Salt: c.rand.Uint64(), To: to}}
+	return keylog.Offer{Entry: keylog.Entry{Key: key, Salt: c.rand.Uint64(), To: to}}
 }
 
 func (c *gatewayCopy) post(key string) {
 	c.locked(func() {
-		if !slices.ContainsFunc(c.disk, func(o offer) bool { return o.Key == key }) {
+		if !slices.ContainsFunc(c.disk, func(o keylog.Offer) bool { return o.Key == key }) {
 			c.disk, c.posted = append(c.disk, c.sign(key)), append(c.posted, key)
 		}
 	})
@@ -80,10 +81,10 @@ func (c *gatewayCopy) start(memory *keyLog) {
 }
 
 func (c *gatewayCopy) step(ctx context.Context, l *keyLog) error {
-	var offers []offer
+	var offers []keylog.Offer
 	c.locked(func() { offers = slices.Clone(c.disk) })
-	receipts, deletions := keysOf(l.receipts), keysOf(l.deletions)
-	var verdicts []verdict
+	receipts, deletions := keysOf(l.Receipts), keysOf(l.Deletions)
+	var verdicts []keylog.Verdict
 	var err error
 	if c.cramped && c.draw(2) == 0 {
 		receipts, deletions = nil, nil // which are not written
@@ -95,7 +96,7 @@ func (c *gatewayCopy) step(ctx context.Context, l *keyLog) error {
 		return err
 	}
 	for i, verdict := range verdicts {
-		if verdict == undecided {
+		if verdict == keylog.Undecided {
 			continue
 		}
 		if err := c.travel(ctx); err != nil { // it may be killed between any two
@@ -105,12 +106,12 @@ func (c *gatewayCopy) step(ctx context.Context, l *keyLog) error {
 	}
 	c.locked(func() {
 		for _, key := range receipts {
-			if c.told[key] = max(c.told[key], arrived); c.rand.IntN(2) == 0 {
-				l.deletions[key] = true
+			if c.told[key] = max(c.told[key], keylog.Arrived); c.rand.IntN(2) == 0 {
+				l.Deletions[key] = true
 			}
 		}
 		for _, key := range deletions {
-			c.told[key] = spent
+			c.told[key] = keylog.Spent
 		}
 	})
 	switch c.draw(20) {
@@ -136,20 +137,22 @@ func keysOf[T any](m map[string]T) (keys []string) {
 }
 
 // obey sends a message, or takes it back with those behind it, and signs those anew whose keys are free.
-func (c *gatewayCopy) obey(l *keyLog, o offer, verdict verdict) {
-	if verdict == granted {
+func (c *gatewayCopy) obey(l *keyLog, o keylog.Offer, verdict keylog.Verdict) {
+	if verdict == keylog.Granted {
 		if salt, ok := c.sent[o.Key]; ok && salt != o.Salt {
 			c.t.Errorf("%s is sent twice", o.Key)
 		}
-		c.sent[o.Key], l.receipts[o.Key] = o.Salt, entry{Key: o.Key, Receipt: &receipt{Verified: time.Now()}}
-		c.disk = slices.DeleteFunc(c.disk, func(other offer) bool { return other.Key == o.Key })
+		c.sent[o.Key], l.Receipts[o.Key] = o.Salt, keylog.Entry{
+			Key: o.Key, Receipt: &keylog.Receipt{Verified: time.Now()},
+		}
+		c.disk = slices.DeleteFunc(c.disk, func(other keylog.Offer) bool { return other.Key == o.Key })
 		return
 	}
-	var kept []offer
+	var kept []keylog.Offer
 	for _, other := range c.disk {
 		if other.To != o.To {
 			kept = append(kept, other)
-		} else if _, stage := l.keys.get(other.Key); stage == free {
+		} else if _, stage := l.keys.Get(other.Key); stage == keylog.Free {
 			kept = append(kept, c.sign(other.Key))
 		}
 	}
@@ -201,7 +204,7 @@ func TestCopiesAgreeOnOneMessageForEachKey(t *testing.T) {
 func tryHistory(t *testing.T, seed uint64, restores bool, steps int, cramped bool) {
 	w := &world{
 		fakeMailbox: newFakeMailbox(t.Context(), 1<<30, seed), t: t, backups: []backup{{}}, cramped: cramped,
-		sent: map[string]uint64{}, lost: map[uint64]bool{}, told: map[string]stage{},
+		sent: map[string]uint64{}, lost: map[uint64]bool{}, told: map[string]keylog.Stage{},
 	}
 	w.stalls = []int{0, 2, 10}[seed%3]
 	copies := []*gatewayCopy{{world: w}, {world: w}, {world: w}}
@@ -242,7 +245,7 @@ func (w *world) judgeEnd(copies []*gatewayCopy) {
 		w.t.Fatal(err)
 	}
 	for key := range w.sent {
-		if _, stage := l.keys.get(key); stage < max(w.told[key], claimed) {
+		if _, stage := l.keys.Get(key); stage < max(w.told[key], keylog.Claimed) {
 			w.t.Errorf("%s is forgotten: its stage is %d, and was %d", key, stage, w.told[key])
 		}
 	}
@@ -250,7 +253,7 @@ func (w *world) judgeEnd(copies []*gatewayCopy) {
 	for _, c := range copies {
 		for _, key := range c.posted {
 			_, sent := w.sent[key]
-			if e, stage := l.keys.get(key); !sent && (stage != claimed || !w.lost[e.Salt]) {
+			if e, stage := l.keys.Get(key); !sent && (stage != keylog.Claimed || !w.lost[e.Salt]) {
 				w.t.Errorf("%s is lost", key)
 			}
 		}

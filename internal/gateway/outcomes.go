@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // handOnPoll is how often a caller who waits looks whether the client has been given the message.
@@ -41,7 +42,7 @@ func (s *sender) awaitSending(ctx context.Context, key string) (*record, error) 
 	if err != nil || r.State != pending {
 		return r, err
 	}
-	if _, stage := s.keys.inLog(key); stage == free && s.keys.keyLog.isFull() {
+	if _, stage := s.keys.inLog(key); stage == keylog.Free && s.keys.keyLog.isFull() {
 		trouble = errLogFull
 	}
 	if !saved || hasEnded(value.(*client.Sending)) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -34,7 +35,9 @@ func checkStorable(t *testing.T, j *journal, r *record) {
 	if kept.Key != r.Key || kept.To != r.To || r.Body == "" && quorum.Hash(digest.Sum(nil)) != r.Digest {
 		t.Errorf("%+v is read back as %+v", r, kept)
 	}
-	_, err := decodePage((&page{contents: contents{Entries: []entry{{Key: scopeOf(bob) + r.Key}}}}).encode())
+	_, err := keylog.DecodePage((&keylog.Page{
+		Contents: keylog.Contents{Entries: []keylog.Entry{{Key: scopeOf(bob) + r.Key}}},
+	}).Encode())
 	if kept.Envelope != nil {
 		err = errors.Join(err, wire.Decode(wire.Encode(kept.Envelope), new(mail.Envelope)))
 	}
@@ -126,7 +129,7 @@ func TestEveryKeyCanBeNamedInAPath(t *testing.T) {
 
 func TestNoPathNamesAnotherIdentitysKey(t *testing.T) {
 	g, key := open(t, offline(t)), scopeOf(bob)+"a"
-	g.hear(contents{Entries: []entry{{Key: key, Receipt: &receipt{}}}})
+	g.hear(keylog.Contents{Entries: []keylog.Entry{{Key: key, Receipt: &keylog.Receipt{}}}})
 	g.keys.stop(errors.New("no node answers")) // which spares a deletion the wait for one
 	for call := range keyCalls {
 		if got := g.call(call[0], "http://localhost/v1/messages/"+url.PathEscape(key)+call[1], ""); got.Code != http.StatusNotFound {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // loggedBucket has the keys whose receipts a log has had. Those may be told after a start, before the log is read.
@@ -41,7 +42,7 @@ func (r *reconciler) take() (keys []string) {
 func (r *reconciler) run(ctx context.Context) error {
 	waiting := map[string]bool{}
 	for {
-		ended, change := ctx.Err() != nil, r.keyLog.keys.nextChange()
+		ended, change := ctx.Err() != nil, r.keyLog.keys.NextChange()
 		for _, key := range r.take() {
 			waiting[key] = true
 		}
@@ -68,19 +69,19 @@ func (r *reconciler) run(ctx context.Context) error {
 func (r *reconciler) sift(waiting map[string]bool) (unnoted []string, err error) {
 	err = r.journal.db.View(func(tx *boltfile.Tx) error {
 		for key := range waiting {
-			e, stage := r.keyLog.keys.get(r.scope + key)
-			if stage >= arrived {
+			e, stage := r.keyLog.keys.Get(r.scope + key)
+			if stage >= keylog.Arrived {
 				delete(waiting, key)
 			}
-			if stage != arrived || tx.Bucket(recordBucket).Get([]byte(key)) == nil {
+			if stage != keylog.Arrived || tx.Bucket(recordBucket).Get([]byte(key)) == nil {
 				continue
 			}
 			if tx.Bucket(loggedBucket).Get([]byte(key)) == nil {
 				unnoted = append(unnoted, key)
 			}
-			for _, kind := range []answerKind{replyKind, confirmationKind} {
-				if len(tx.Bucket(kind.bucket()).Get(answerKey(e.Receipt.ID, e.To))) > len(awaited) {
-					r.noteAnswer(answer{e.pair(), e.Receipt.ID, kind})
+			for _, kind := range []keylog.AnswerKind{keylog.ReplyKind, keylog.ConfirmationKind} {
+				if len(tx.Bucket(bucketOf(kind)).Get(answerKey(e.Receipt.ID, e.To))) > len(awaited) {
+					r.noteAnswer(keylog.Answer{Pair: e.Pair(), ID: e.Receipt.ID, Kind: kind})
 				}
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -20,39 +20,9 @@ import (
 // recoveryTime is how long the members have to show a receipt.
 const recoveryTime = 10 * time.Second
 
-// place is where a claim's message was signed. A file's has no Position.
-type place struct {
-	Stream   [8]byte     // its nonce
-	After    quorum.Hash // of the position before
-	Position mail.Position
-	origin
-}
-
-// origin is what a copy needs besides the place and the content to sign a letter again, and in its turn.
-// It is zero in most claims of plain messages, and in all that were first written before format 5.
-type origin struct {
-	First uint64 // the number of a file's first part
-	Sent  uint64 // the envelope's time, in milliseconds
-	Order uint64 // of a stream's first letter: above that of every claim that the log had before
-}
-
-// Code implements the canonical encoding.
-func (o *origin) Code(c *wire.Coder) {
-	c.Uint(&o.First)
-	c.Uint(&o.Sent)
-	c.Uint(&o.Order)
-}
-
-// Code implements the canonical encoding, but for the origin.
-func (p *place) Code(c *wire.Coder) {
-	c.Fixed(p.Stream[:])
-	p.After.Code(c)
-	p.Position.Code(c)
-}
-
-func placeOf(s *client.Sending, e *mail.Envelope) *place {
-	p := &place{s.Message.Stream.Nonce, s.Message.After.Hash, s.Position, origin{}}
-	if p.isFile() {
+func placeOf(s *client.Sending, e *mail.Envelope) *keylog.Place {
+	p := &keylog.Place{Stream: s.Message.Stream.Nonce, After: s.Message.After.Hash, Position: s.Position}
+	if p.IsFile() {
 		p.First = s.Message.Number()
 	}
 	if e != nil && !e.Sent.IsZero() {
@@ -61,23 +31,18 @@ func placeOf(s *client.Sending, e *mail.Envelope) *place {
 	return p
 }
 
-// first returns the number of the letter's first message, or zero for a file without an origin.
-func (p *place) first() uint64 { return cmp.Or(p.First, p.Position.Number) }
-
-func (p *place) isFile() bool { return p.Position.Number == 0 }
-
 // receiptOf returns what a delivery says of the message at a position, which is that delivery's or leads to it.
-func receiptOf(d *client.Delivery, at mail.Position) *receipt {
+func receiptOf(d *client.Delivery, at mail.Position) *keylog.Receipt {
 	a := &d.Receipt.Attestation
-	return &receipt{
+	return &keylog.Receipt{
 		ID: at.Hash, Number: at.Number, Verified: d.At.UTC().Truncate(time.Millisecond), // as the log has it
 		Key: a.Key.String(), Signers: a.Certificate.Signers.Len(), Members: len(d.Key.Roster),
 	}
 }
 
 // coveredBy returns the claims that lead to a delivery, with their receipts.
-func coveredBy(d *client.Delivery, claims []entry) (covered []entry) {
-	byID := map[quorum.Hash]entry{}
+func coveredBy(d *client.Delivery, claims []keylog.Entry) (covered []keylog.Entry) {
+	byID := map[quorum.Hash]keylog.Entry{}
 	for _, e := range claims {
 		byID[e.Place.Position.Hash] = e
 	}
@@ -90,23 +55,23 @@ func coveredBy(d *client.Delivery, claims []entry) (covered []entry) {
 }
 
 // placedClaims returns the identity's claims that name their messages.
-func (v *keyView) placedClaims() []entry {
-	return slices.DeleteFunc(v.keyLog.keys.claimsUpTo(math.MaxUint64).Entries, func(e entry) bool {
-		scope, _ := splitScope(e.Key)
-		return scope != v.scope || e.Place == nil || e.Place.isFile()
+func (v *keyView) placedClaims() []keylog.Entry {
+	return slices.DeleteFunc(v.keyLog.keys.ClaimsUpTo(math.MaxUint64).Entries, func(e keylog.Entry) bool {
+		scope, _ := keylog.SplitScope(e.Key)
+		return scope != v.scope || e.Place == nil || e.Place.IsFile()
 	})
 }
 
 // recoverReceipt gives the log a claimed key's receipt, if the section shows one. Otherwise the key stays unknown.
 func (v *keyView) recoverReceipt(ctx context.Context, key string) error {
 	e, stage := v.inLog(key)
-	if stage != claimed || e.Place == nil || e.Place.isFile() {
+	if stage != keylog.Claimed || e.Place == nil || e.Place.IsFile() {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
 	sender := quorum.PublicKey(v.client.Identity())
-	stream := mail.Stream{Sender: sender, Recipient: e.To.Address(), Nonce: e.Place.Stream}
+	stream := mail.Stream{Sender: sender, Recipient: client.Identity(e.To).Address(), Nonce: e.Place.Stream}
 	delivery, none := v.client.ReceiptFrom(asking, stream, e.Place.Position.Number)
 	if none != nil {
 		return context.Cause(ctx)
@@ -124,9 +89,9 @@ func (v *keyView) recoverAll(ctx context.Context) error {
 		return err
 	}
 	claims, ended := v.placedClaims(), map[[8]byte]bool{}
-	slices.SortFunc(claims, func(a, b entry) int { return cmp.Compare(a.Place.Position.Number, b.Place.Position.Number) })
+	slices.SortFunc(claims, func(a, b keylog.Entry) int { return cmp.Compare(a.Place.Number(), b.Place.Number()) })
 	for _, e := range claims {
-		_, key := splitScope(e.Key)
+		_, key := keylog.SplitScope(e.Key)
 		if r, err := v.journal.get(key); ended[e.Place.Stream] || err == nil && r.State == pending {
 			continue
 		}
@@ -134,7 +99,7 @@ func (v *keyView) recoverAll(ctx context.Context) error {
 			return err
 		}
 		_, stage := v.inLog(key)
-		ended[e.Place.Stream] = stage == claimed
+		ended[e.Place.Stream] = stage == keylog.Claimed
 	}
 	return nil
 }

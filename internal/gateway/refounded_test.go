@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // refoundedReader reads in a section that has been founded again, where drains are incomplete for some time.
@@ -90,7 +91,7 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 				u.use(randomKeys(100)...)
 				u.forget(20)
 			}
-			claim := []offer{{entry{Key: "claimed", Salt: 1}}}
+			claim := []keylog.Offer{{Entry: keylog.Entry{Key: "claimed", Salt: 1}}}
 			u.settle(claim)
 			u.losePages()
 			u.log.noteRollback(client.Rollback{})
@@ -100,7 +101,7 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 			u.log.reader = refoundedReader{u.log.reader, began.Add(time.Hour)}
 			u.log.wasRead.Store(false)
 			u.log.newReader = func() (pageReader, error) { return refoundedReader{fresh, began.Add(time.Hour)}, nil }
-			for again := true; again && (u.log.rolledBack.Load() || !u.log.keys.upTo(lostEdition).isEmpty()); {
+			for again := true; again && (u.log.rolledBack.Load() || !u.log.keys.UpTo(keylog.LostEdition).IsEmpty()); {
 				var err error
 				again, err = u.log.tidy(u.ctx)
 				u.check(err)
@@ -109,7 +110,7 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 				t.Error("the log is restored only after a reading")
 			}
 			u.isWhole()
-			if _, stage := u.log.keys.get("claimed"); stage != claimed {
+			if _, stage := u.log.keys.Get("claimed"); stage != keylog.Claimed {
 				t.Errorf("a claim has the stage %d", stage)
 			}
 		})
@@ -127,7 +128,7 @@ func TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages(t *testin
 		u.use("next")
 		u.restart()
 		for key, lost := range map[string]bool{"early": false, "late": true, "next": false} {
-			if _, stage := u.log.keys.get(key); (stage == free) != lost {
+			if _, stage := u.log.keys.Get(key); (stage == keylog.Free) != lost {
 				t.Errorf("the key %s has the stage %d", key, stage)
 			}
 		}

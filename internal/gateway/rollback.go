@@ -3,20 +3,17 @@ package gateway
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // A rollback takes the log's newest pages away, and brings back pages that were cleaned since. Only a new reader sees
-// which. So the gateway reads the mailbox afresh, writes what only its keySet still says, and drops what has returned.
-
-// lostEdition is the edition of whatever no page is known to say. Any cleaning writes that again too.
-const lostEdition = 0
+// which. So the gateway reads the mailbox afresh, writes what only its memory has, and drops what has returned.
 
 // surveyQuiet is how long a survey first waits for a letter before it asks whether there are more.
 const surveyQuiet = time.Second
@@ -26,11 +23,11 @@ type rollbackState uint8
 
 const (
 	intact    rollbackState = iota
-	rewriting               // what has the lostEdition
+	rewriting               // what has the keylog.LostEdition
 	dropping                // the oldest letters, while nothing needs them
 )
 
-// noteRollback has the log restored, since only the keySet may still have some of its pages.
+// noteRollback has the log restored, since only the keylog.Set may still have some of its pages.
 func (l *keyLog) noteRollback(client.Rollback) {
 	l.rolledBack.Store(true)
 	signal(l.room)
@@ -44,16 +41,16 @@ func (l *keyLog) restore(ctx context.Context, size int) (wrote bool, err error) 
 		if err != nil {
 			return false, err
 		}
-		l.keys.markLost(found)
+		l.keys.MarkLost(found)
 		l.rollback = rewriting
 	}
 	if l.rollback != rewriting {
 		return false, nil
 	}
-	if facts := l.keys.factsUpTo(lostEdition); !facts.isEmpty() {
-		err = l.writeAs(ctx, termless, facts.first(size))
-	} else if !l.keys.claimsUpTo(lostEdition).isEmpty() {
-		err = l.commit(ctx, func() contents { return l.keys.claimsUpTo(lostEdition).first(size) })
+	if facts := l.keys.FactsUpTo(keylog.LostEdition); !facts.IsEmpty() {
+		err = l.writeAs(ctx, keylog.Termless, facts.First(size))
+	} else if !l.keys.ClaimsUpTo(keylog.LostEdition).IsEmpty() {
+		err = l.commit(ctx, func() keylog.Contents { return l.keys.ClaimsUpTo(keylog.LostEdition).First(size) })
 	} else {
 		l.rollback = dropping
 		return false, nil
@@ -69,7 +66,7 @@ func (l *keyLog) hasReturnedLetters() bool {
 	if l.rollback != dropping {
 		return false
 	}
-	needed := l.keys.oldestNeeded()
+	needed := l.keys.OldestNeeded()
 	if !slices.ContainsFunc(l.letters.all, func(letter logLetter) bool { return letter.edition < needed }) {
 		l.rollback = intact
 	}
@@ -78,16 +75,16 @@ func (l *keyLog) hasReturnedLetters() bool {
 
 // survey lists the letters anew with a new reader, and returns what they say. It may miss some. A restored section is
 // slow to call a drain complete, and what is missed is only written twice.
-func (m *logMailbox) survey(ctx context.Context) (found *keySet, err error) {
+func (m *logMailbox) survey(ctx context.Context) (found *keylog.Set, err error) {
 	if m.reader, err = m.newReader(); err != nil {
 		return nil, err
 	}
-	m.letters, m.heads, m.missed, found = newLetterList(), map[mail.Stream]uint64{}, 0, newKeySet()
+	m.letters, m.heads, m.missed, found = newLetterList(), map[mail.Stream]uint64{}, 0, keylog.NewSet()
 	// Any member can say that there is more, so the wait grows until the drain ends by itself.
 	for quiet, more := surveyQuiet, true; more && err == nil; quiet *= 2 {
 		flowing, cancel := patience.WithTimeout(ctx, quiet)
-		_, err = m.drain(flowing, new([]formerPage), func(p page, stream [8]byte) {
-			found.merge(p, stream)
+		_, err = m.drain(flowing, new([]formerPage), func(p keylog.Page, stream [8]byte) {
+			found.Merge(p, stream)
 			patience.Renew(flowing, 0)
 		})
 		if more = err != nil && flowing.Err() != nil; more {
@@ -99,61 +96,4 @@ func (m *logMailbox) survey(ctx context.Context) (found *keySet, err error) {
 		err = nil
 	}
 	return found, err
-}
-
-// markLost gives the lostEdition to all that another set lacks, or has only from older pages. Nothing else uses that set.
-func (s *keySet) markLost(found *keySet) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for key, claim := range s.claims[s.whole] {
-		if found.whole != s.whole || found.claims[s.whole][key].edition < claim.edition {
-			claim.edition = lostEdition
-			s.claims[s.whole][key] = claim
-		}
-	}
-	for id, receipts := range s.receipts {
-		for i, e := range receipts {
-			if at := indexOf(found.receipts[id], e.number); at < 0 || found.receipts[id][at].edition < e.edition {
-				receipts[i].edition = lostEdition
-			}
-		}
-	}
-	for id, marks := range s.marks {
-		for i, m := range marks {
-			if at := indexOfMark(found.marks[id], m.answerMark); at < 0 || found.marks[id][at].edition < m.edition {
-				marks[i].edition = lostEdition
-			}
-		}
-	}
-	for id, b := range s.spent {
-		if other := found.spent[id]; other.edition < b.edition || !slices.Equal(other.numbers, b.numbers) {
-			s.spent[id] = keptBlock{b.numbers, lostEdition}
-		}
-	}
-}
-
-// oldestNeeded returns the edition below which no page says anything that later pages do not.
-func (s *keySet) oldestNeeded() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	oldest := uint64(math.MaxUint64)
-	for key, claim := range s.claims[s.whole] {
-		if _, stage := s.find(key); stage == claimed {
-			oldest = min(oldest, claim.edition)
-		}
-	}
-	for _, receipts := range s.receipts {
-		for _, e := range receipts {
-			oldest = min(oldest, e.edition)
-		}
-	}
-	for _, marks := range s.marks {
-		for _, m := range marks {
-			oldest = min(oldest, m.edition)
-		}
-	}
-	for _, b := range s.spent {
-		oldest = min(oldest, b.edition)
-	}
-	return min(oldest, s.edition)
 }

@@ -96,7 +96,9 @@ func TestLostKeysAreWrittenAgainBeforeADrainIsComplete(t *testing.T) {
 		u.useAll(100)
 		fresh, _ := u.log.newReader()
 		began := time.Now()
-		u.log.newReader = func() (pageReader, error) { return slowToEnd{fresh, began.Add(1500 * time.Millisecond)}, nil }
+		u.log.newReader = func() (pageReader, error) {
+			return slowToEnd{fresh, began.Add(1500 * time.Millisecond)}, nil
+		}
 		rollBack()
 		u.settle(nil)
 		if took := time.Since(began); took > 5*time.Second {

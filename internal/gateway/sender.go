@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // roomWait is how long a message waits for room in a client that has very many for the same recipient.
@@ -163,7 +164,7 @@ func (s *sender) ended(outcomes []client.Outcome) error {
 		_, again := s.settled.LoadAndDelete(o.Message.Salt)
 		return again
 	})
-	var receipts []entry
+	var receipts []keylog.Entry
 	var keys []string
 	err := s.journal.end(outcomes, func(r *record, outcome *client.Outcome) {
 		if s.settle(r, outcome); r.State == delivered {

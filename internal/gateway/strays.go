@@ -12,6 +12,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -83,9 +84,9 @@ func awaitAnswers(tx *boltfile.Tx, r *record) (err error) {
 }
 
 // adopt saves the record of a key whose receipt the log has, so that the key's answers have places.
-func (j *journal) adopt(e *entry) error {
+func (j *journal) adopt(e *keylog.Entry) error {
 	return j.change(func(tx *boltfile.Tx) error {
-		_, key := splitScope(e.Key)
+		_, key := keylog.SplitScope(e.Key)
 		r, err := read(tx, []byte(key))
 		switch {
 		case isUnused(r, err):
@@ -198,8 +199,8 @@ func (v *keyView) sortStrays(ctx context.Context) (dropped []stray, err error) {
 	kept := map[client.Identity]int{}
 	for _, s := range strays {
 		count := open[s.from.Address()]
-		e, receipted := v.keyLog.keys.withReceipt(s.answers)
-		scope, key := splitScope(e.Key)
+		e, receipted := v.keyLog.keys.WithReceipt(s.answers)
+		scope, key := keylog.SplitScope(e.Key)
 		own := receipted && scope == v.scope && e.To == s.from
 		if own {
 			if err := v.journal.adopt(&e); err != nil {
@@ -221,11 +222,11 @@ func (v *keyView) sortStrays(ctx context.Context) (dropped []stray, err error) {
 // unreceipted counts the claims and the pending records by recipient, and returns the IDs that the claims name.
 func (v *keyView) unreceipted() (counts map[address.Address]int, ids map[quorum.Hash]bool, err error) {
 	counts, ids = map[address.Address]int{}, map[quorum.Hash]bool{}
-	for _, e := range v.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
-		if scope, _ := splitScope(e.Key); scope != v.scope {
+	for _, e := range v.keyLog.keys.ClaimsUpTo(math.MaxUint64).Entries {
+		if scope, _ := keylog.SplitScope(e.Key); scope != v.scope {
 			continue
 		}
-		counts[e.To.Address()]++
+		counts[client.Identity(e.To).Address()]++
 		if e.Place != nil {
 			ids[e.Place.Position.Hash] = true
 		}

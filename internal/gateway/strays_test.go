@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -41,9 +42,11 @@ func TestAnswersThatComeBeforeTheirReceiptAreKept(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it saves thousands of answers")
 	}
-	claim := entry{Key: "a", To: bob, Digest: hello, Place: &place{Position: mail.Position{Number: 1, Hash: idOfA}}}
+	claim := keylog.Entry{
+		Key: "a", To: bob, Digest: hello, Place: &keylog.Place{Position: mail.Position{Number: 1, Hash: idOfA}},
+	}
 	file, done := claim, claim
-	file.Place, done.Place, done.Receipt = new(place), nil, &receipt{ID: idOfA}
+	file.Place, done.Place, done.Receipt = new(keylog.Place), nil, &keylog.Receipt{ID: idOfA}
 	post := func(g *Gateway) {
 		g.call("POST", "http://localhost/v1/messages?wait=0&confirm=true&to="+bob.String(), "", "Idempotency-Key", "a")
 	}
@@ -60,19 +63,22 @@ func TestAnswersThatComeBeforeTheirReceiptAreKept(t *testing.T) {
 		"Unknown":   {func(g *Gateway) { post(g); g.end(unknown) }, nothing},
 		"Refused":   {func(g *Gateway) { g.keys.keyLog.refused[0].Store(true); post(g) }, nothing},
 	} {
-		for stage, logged := range map[string]entry{"Claimed": claim, "ClaimedFile": file, "Arrived": done} {
+		for stage, logged := range map[string]keylog.Entry{"Claimed": claim, "ClaimedFile": file, "Arrived": done} {
 			for sortings := range 2 {
 				t.Run(fmt.Sprint(name, "/", stage, "/", sortings), func(t *testing.T) {
 					config := offline(t)
 					g := open(t, config)
 					journal.before(g)
-					g.keys.reread = func(context.Context) error { g.hear(contents{Entries: []entry{logged}}); return nil }
+					g.keys.reread = func(context.Context) error {
+						g.hear(keylog.Contents{Entries: []keylog.Entry{logged}})
+						return nil
+					}
 					g.readAnswers(t)
 					g.readStrays(t, client.Identity{7}, sortings)
 					check(t, g.Close())
 
 					g = open(t, config)
-					g.hear(contents{Entries: []entry{done}})
+					g.hear(keylog.Contents{Entries: []keylog.Entry{done}})
 					journal.after(g)
 					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // of a search in the mailbox
 					defer cancel()
@@ -93,7 +99,9 @@ func TestStraysTakeBoundedRoom(t *testing.T) {
 		t.Skip("it saves a thousand answers")
 	}
 	g := open(t, offline(t))
-	g.hear(contents{Entries: []entry{{Key: "a", To: bob, Place: &place{Position: mail.Position{Hash: idOfA}}}}})
+	g.hear(keylog.Contents{
+		Entries: []keylog.Entry{{Key: "a", To: bob, Place: &keylog.Place{Position: mail.Position{Hash: idOfA}}}},
+	})
 	g.readAnswers(t)
 	g.readStrays(t, bob, 3)
 	g.readStrays(t, client.Identity{7}, 1)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -26,7 +27,7 @@ func (s *sender) takeOver(ctx context.Context, a *attempt) {
 		return
 	}
 	claim, stage := s.keys.inLog(a.posted.Key)
-	if stage != claimed || claim.Place == nil || claim.Place.first() == 0 {
+	if stage != keylog.Claimed || claim.Place == nil || claim.Place.Number() == 0 {
 		return
 	}
 	if earlier, found := s.firstBefore(&claim); found {
@@ -50,13 +51,15 @@ func (s *sender) takeOver(ctx context.Context, a *attempt) {
 var errNoOrigin = errors.New("its claim is from an earlier release, and lacks the envelope's time")
 
 // repeat sends a claim's letter, whose content and envelope a record has. It ends after recoveryTime without progress.
-func repeat(ctx context.Context, c *client.Client, claim *entry, r *record, large bodies) (client.Delivery, error) {
+func repeat(
+	ctx context.Context, c *client.Client, claim *keylog.Entry, r *record, large bodies,
+) (client.Delivery, error) {
 	ctx, cancel := patience.WithTimeout(ctx, recoveryTime)
 	defer cancel()
 	at := claim.Place
 	original := client.Original{
 		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash,
-		After: mail.Position{Number: at.first() - 1, Hash: at.After},
+		After: mail.Position{Number: at.Number() - 1, Hash: at.After},
 	}
 	switch {
 	case r.Digest != claim.Digest:
@@ -82,32 +85,32 @@ func repeat(ctx context.Context, c *client.Client, claim *entry, r *record, larg
 // firstBefore returns the key of the earliest claim whose message may be due before that of a claim with a place.
 // A client begins a stream only once its earlier ones to that recipient have ended. So streams go in the order of their
 // first claims, and one that has begun goes before those that have not.
-func (s *sender) firstBefore(claim *entry) (key string, found bool) {
+func (s *sender) firstBefore(claim *keylog.Entry) (key string, found bool) {
 	type rival struct {
-		*place
+		*keylog.Place
 		key string
 	}
 	var rivals []rival
 	orders := map[[8]byte]uint64{} // by stream
-	for _, e := range s.keys.keyLog.keys.claimsUpTo(math.MaxUint64).Entries {
-		if e.pair() == claim.pair() {
-			_, key := splitScope(e.Key)
-			r := rival{cmp.Or(e.Place, new(place)), key}
+	for _, e := range s.keys.keyLog.keys.ClaimsUpTo(math.MaxUint64).Entries {
+		if e.Pair() == claim.Pair() {
+			_, key := keylog.SplitScope(e.Key)
+			r := rival{cmp.Or(e.Place, new(keylog.Place)), key}
 			rivals, orders[r.Stream] = append(rivals, r), max(orders[r.Stream], r.Order)
 		}
 	}
 	at := claim.Place
 	rivals = slices.DeleteFunc(rivals, func(r rival) bool {
 		if r.Stream == at.Stream {
-			return r.first() == 0 || r.first() >= at.first()
+			return r.Number() == 0 || r.Number() >= at.Number()
 		}
 		_, own := s.salts.Load(r.key)
-		return at.first() > 1 || own || orders[r.Stream] > at.Order
+		return at.Number() > 1 || own || orders[r.Stream] > at.Order
 	})
 	if len(rivals) == 0 {
 		return "", false
 	}
 	return slices.MinFunc(rivals, func(a, b rival) int {
-		return cmp.Or(cmp.Compare(orders[a.Stream], orders[b.Stream]), cmp.Compare(a.first(), b.first()))
+		return cmp.Or(cmp.Compare(orders[a.Stream], orders[b.Stream]), cmp.Compare(a.Number(), b.Number()))
 	}).key, true
 }

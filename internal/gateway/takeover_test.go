@@ -5,17 +5,21 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // The lost copy had signed a message and a file in one stream, and then a message in another.
 func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
-		offers := []offer{
-			{entry{Key: "z", Place: &place{Stream: [8]byte{2}, Position: mail.Position{Number: 1}}}},
-			{entry{Key: "y", Place: &place{Stream: [8]byte{2}, origin: origin{First: 2}}}},
-			{entry{Key: "x", Place: &place{Stream: [8]byte{1}, Position: mail.Position{Number: 1}}}},
+		offers := []keylog.Offer{
+			{
+				Entry: keylog.Entry{Key: "z", Place: &keylog.Place{Stream: [8]byte{2}, Position: mail.Position{Number: 1}}},
+			},
+			{Entry: keylog.Entry{Key: "y", Place: &keylog.Place{Stream: [8]byte{2}, Origin: keylog.Origin{First: 2}}}},
+			{
+				Entry: keylog.Entry{Key: "x", Place: &keylog.Place{Stream: [8]byte{1}, Position: mail.Position{Number: 1}}},
+			},
 		}
 		u.settle(offers[:1])
 		u.settle(offers[1:])
@@ -33,17 +37,6 @@ func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 			u.forget(1)
 		}
 	})
-}
-
-func TestAClaimOfFormat4KeepsItsPlace(t *testing.T) {
-	at := place{Stream: [8]byte{1}, Position: mail.Position{Number: 7}}
-	old := &page{Edition: 3, Kind: whole, contents: contents{Entries: []entry{{Key: "a", Place: &at}}}}
-	read, err := decodePage(wire.Join([]byte{0, 4}, old))
-	check(t, err)
-	restated, err := decodePage(read.encode())
-	if check(t, err); *restated.Entries[0].Place != at || at.first() != 7 {
-		t.Errorf("the place is %+v", restated.Entries[0].Place)
-	}
 }
 
 // Otherwise the post would get a 202 that is taken back, and the new keys behind it would leave first.

@@ -3,7 +3,8 @@ package main
 // gatewayMutants are ways for a gateway's copies to send a key twice, to lose it, or to run out of room for keys.
 func gatewayMutants() []mutant {
 	const (
-		log, set  = "internal/gateway/keylog.go", "internal/gateway/keyset.go"
+		log, set  = "internal/gateway/keylog.go", "internal/protocol/keylog/set.go"
+		replica   = "internal/protocol/keylog/replica.go"
 		box       = "internal/gateway/logmailbox.go"
 		writers   = "internal/gateway/logwriters.go"
 		clearance = "internal/gateway/clearance.go"
@@ -13,34 +14,35 @@ func gatewayMutants() []mutant {
 	return []mutant{
 		{
 			"gateway: it clears a message whose key has another",
-			log, "stage != spent && e.Salt == o.Salt", "stage != spent && e.Salt|1 != 0", model, "is sent twice",
+			replica, "stage != Spent && e.Salt == o.Salt", "stage != Spent && e.Salt|1 != 0", model, "is sent twice",
 		},
 		{
 			"gateway: it does not look for a later term after its claims",
 			log, "if err := l.refresh(ctx); err != nil {\n\t\treturn err",
-			"if err := ctx.Err(); kind == opening && l.refresh(ctx) != nil {\n\t\treturn err",
+			"if err := ctx.Err(); kind == keylog.Opening && l.refresh(ctx) != nil {\n\t\treturn err",
 			model, "is sent twice",
 		},
 		{
 			"gateway: a term forgets the claims before it",
-			log, "restated = l.keys.claimsUpTo(math.MaxUint64)", "_ = uint64(math.MaxUint64)",
+			log, "restated = l.keys.ClaimsUpTo(math.MaxUint64)", "_ = uint64(math.MaxUint64)",
 			model, "is sent twice|is lost",
 		},
 		{
 			"gateway: a term counts before it is whole",
-			log, "pages[i].Kind = restating", "_ = restating", inPackage("gateway", "TestATermCounts"), "is forgotten",
+			replica, "pages[i].Kind = Restating", "_ = Restating", inPackage("gateway", "TestATermCounts"),
+			"is forgotten",
 		},
 		{
 			"gateway: a page counts in another stream than its term's",
-			set, "p.Kind != termless && p.Term.Stream == stream", "p.Kind != termless", model, "is sent twice|is lost",
+			set, "p.Kind != Termless && p.Term.Stream == stream", "p.Kind != Termless", model, "is sent twice|is lost",
 		},
 		{
 			"gateway: it claims a message that it must sign anew",
-			log, "range l.judgeEach(offers) {", "range l.judge(offers) {", model, "is sent twice|is lost",
+			replica, "range r.judgeEach(offers) {", "range r.Judge(offers) {", model, "is sent twice|is lost",
 		},
 		{
 			"gateway: it takes back a granted message behind a deleted key",
-			log, "stage == spent && later[o.pair()]", "false && later[o.pair()]",
+			replica, "stage == Spent && later[o.Pair()]", "false && later[o.Pair()]",
 			inPackage("gateway", "TestAMessageBehindADeletedKey"), "the verdicts are",
 		},
 		{
@@ -49,7 +51,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: cleaning drops claims",
-			log, "l.keys.upTo(edition)", "l.keys.factsUpTo(edition)",
+			log, "l.keys.UpTo(edition)", "l.keys.FactsUpTo(edition)",
 			model, "is sent twice|is forgotten",
 		},
 		{
@@ -72,12 +74,12 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: a full log writes each deletion by itself",
-			log, "len(l.deletions) >= deletionBatch", "len(l.deletions) >= deletionBatch/64",
+			replica, "len(r.Deletions) >= DeletionBatch", "len(r.Deletions) >= DeletionBatch/64",
 			inPackage("gateway", "TestRoom"), "can make no room",
 		},
 		{
 			"gateway: it tells of a delivery that its log lacks",
-			clearance, "|| stage >= arrived", "|| stage >= claimed",
+			clearance, "|| stage >= keylog.Arrived", "|| stage >= keylog.Claimed",
 			inPackage("gateway", "TestNoDeliveryIsTold"), "gets 200",
 		},
 		{
