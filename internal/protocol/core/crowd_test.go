@@ -111,6 +111,12 @@ func TestCrowd(t *testing.T) {
 		w, question, far, client := trailless(t)
 		members := w.nodes[1:seats] // an anchor takes no member's word
 		w.runStrained(2*load.Busy, 2*time.Second, w.nodes[:seats]...)
+		w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+			if tell, ok := m.(*peer.Tell); ok && among(members, to) && tell.Key == far && len(tell.Proof.Links) > 0 {
+				t.Error("a member is sent a link that it has")
+			}
+			return true
+		}
 		routed := w.routedQuestions(w.nodes[:seats])
 		ids := w.crowdAsks(members, 10, question)
 		w.runStrained(2*load.Busy, time.Second, w.nodes[:seats]...)

@@ -46,6 +46,10 @@ func newFlights(v view) *flights {
 
 // ask gives hear each answer to a question, and returns how long to wait for one.
 func (fs *flights) ask(ask peer.Ask, attempt int, hear func(*peer.Tell)) time.Duration {
+	known, onlyTrail := fs.allButTrail(&ask)
+	if onlyTrail {
+		ask = peer.Ask{ID: ask.ID, Address: ask.Address, Known: known, Revision: fs.env.Net.LatestID(), Forward: true}
+	}
 	name := fs.nameOf(ask, attempt)
 	f, joins := fs.open[name]
 	if !joins {
@@ -54,25 +58,29 @@ func (fs *flights) ask(ask peer.Ask, attempt int, hear func(*peer.Tell)) time.Du
 	}
 	f.hearers = append(f.hearers, hear)
 	if !joins {
-		fs.start(f, &ask)
+		fs.start(f, &ask, onlyTrail)
 	}
 	return f.ends.Sub(fs.env.Now)
 }
 
-// start gives a question to the delegate, if there is one, and routes it unless that answers in time.
-func (fs *flights) start(f *flight, ask *peer.Ask) {
+// start routes a question. On full machines a client's first goes to the section's delegate before that, if it is only
+// for a trail. So the delegate can neither pass an older key off as the newest, nor keep the trail back for long.
+func (fs *flights) start(f *flight, ask *peer.Ask, onlyTrail bool) {
 	route := func() {
 		fs.env.Set(&f.timer, f.ends.Sub(fs.env.Now), func() { fs.close(f) })
 		fs.route(ask, f.name.attempt, func(answer *peer.Tell) { fs.answer(f, answer) })
 	}
-	delegate, other := fs.delegateFor(ask, f.name.attempt)
-	if !other {
+	delegate, other := fs.delegate(fs.atlas.Head(ask.Address), 0)
+	clientsFirst := fs.env.Cause.Call != 0 && f.name.attempt == 0
+	if !other || !onlyTrail || !clientsFirst {
 		route()
 		return
 	}
 	f.id, f.ends = fs.env.Rand.Uint64(), f.ends.Add(delegateTime)
-	ask.ID, ask.Revision, fs.delegated[f.id] = f.id, fs.env.Net.LatestID(), f
-	fs.env.Send(delegate, ask)
+	fs.delegated[f.id] = f
+	named := *ask
+	named.ID = f.id
+	fs.env.Send(delegate, &named)
 	fs.env.Set(&f.timer, delegateTime, route)
 }
 
@@ -86,16 +94,21 @@ func (fs *flights) nameOf(ask peer.Ask, attempt int) flightName {
 	return flightName{head.Ref, wire.Sum(nil, &ask), attempt}
 }
 
-// delegateFor returns the member that should route a question for the whole section, unless this node should.
-// That member is asked only for the trail to a key that this node holds, so it cannot pass an older key off as the
-// newest. And it has only a part of the first attempt at a client's question, so it cannot keep the trail back.
-func (fs *flights) delegateFor(ask *peer.Ask, attempt int) (chain.Contact, bool) {
+// allButTrail reports whether the node holds all that an asker lacks but for a trail. If so it describes a verifier that
+// holds the node's head unproved. That question is the same for all such askers, and brings no link that the node has.
+func (fs *flights) allButTrail(ask *peer.Ask) (chain.Known, bool) {
 	head := fs.atlas.Head(ask.Address)
-	onlyTrail := !ask.Census && atlas.Lacks(ask.Known, head.Ref) && fs.atlas.Live(head.Key)
-	if attempt > 0 || fs.env.Cause.Call == 0 || !onlyTrail {
-		return chain.Contact{}, false
+	wantsMore := ask.Census || ask.Checkpoint || ask.Start
+	if wantsMore || !atlas.Lacks(ask.Known, head.Ref) || !fs.atlas.Live(head.Key) {
+		return chain.Known{}, false
 	}
-	return fs.delegate(head, 0)
+	parents, _ := fs.atlas.Parents(head.Key)
+	known := chain.Known{Scope: head.Prefix, Tips: []chain.Ref{head.Ref}}
+	for _, parent := range parents {
+		known.Heads = append(known.Heads, parent.Ref)
+	}
+	page, archived := fs.atlas.Prove(head.Ref, ask.Known)
+	return known, archived && atlas.LastPage(&page) && len(parents) > 0
 }
 
 // takeTell takes a direct answer, and reports whether it was a delegate's.
