@@ -43,6 +43,7 @@ func all() []mutant {
 		answerMutants(),
 		clockMutants(),
 		stampMutants(),
+		userMutants(),
 		damageMutants(),
 		edgeMutants(),
 		firstContact(),

@@ -1,0 +1,36 @@
+package main
+
+// userMutants returns the bugs in devices, files, rules and stamps that the simulated users must notice.
+func userMutants() []mutant {
+	const core = "internal/protocol/clientcore/"
+	users, race := simulated("TestSeedsOfUsers"), simulated("TestADeviceThatIsAddedWhileItRaces")
+	return []mutant{{
+		"users: a first reader withdraws its addition too", core + "devices_enrol.go",
+		"r.Kind == mail.DeviceListed && r.Key == e.own.Key }", "r.Key == e.own.Key }",
+		race, "which is wrong about",
+	}, {
+		"users: a device's own rule is taken for its addition", core + "devices.go",
+		"r.Kind == mail.DeviceJoining && r.Key == in.Key", "r.Key == in.Key",
+		race, "which is wrong about",
+	}, {
+		"users: an acknowledgement divides a file", core + "read_bind.go",
+		"if in.Count > 0 {", "if false {",
+		users, "without its content",
+	}, {
+		"users: a held message leaves", core + "stream.go",
+		"	if s.identity.Holds {", "	if false {",
+		users, "never released",
+	}, {
+		"users: a discard takes every sender's mail", core + "mailbox.go",
+		" && in.Which(unread)", "",
+		users, "P3 at",
+	}, {
+		"users: a new rule leaves the old one", core + "mailbox.go",
+		"if len(earlier) == 0 {", "if true {",
+		users, "though it has just set them",
+	}, {
+		"users: all receipts of a batch get one path", core + "receipt_stamp.go",
+		"slices.Concat(paths[i], stamp.Path)", "slices.Concat(paths[0*i], stamp.Path)",
+		users, "the stamped receipt of",
+	}}
+}
