@@ -242,7 +242,8 @@ func (s *session) unsent() string {
 	return fmt.Sprintf("has no receipt for %v: %v, %v", l, stream.Refusal(), stream.Trouble())
 }
 
-// usersWithin is like randomWithin. Every fourth seed puts whole sections back, and has no other fault of nodes.
+// usersWithin is like randomWithin. Of four seeds one has a siege, and one puts whole sections back and has no other
+// fault of nodes. One of sixteen has a section of the real size.
 func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 	d := newDice(seed, 7)
 	p := &plan{Setup: drawSetup(d), span: d.between(30*time.Second, 90*time.Second)}
@@ -252,10 +253,20 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 	drawn := func(name string, odds float64) bool {
 		return d.chance(odds) && draw.Only == nil || slices.Contains(draw.Only, name)
 	}
-	disastrous, share := drawn(disasterName, float64(seed%4/3)), pick(d, []float64{0.1, 0.2, 0.4})
+	if seed%16 == 2 {
+		p.resize(Full())
+		p.Sections, p.span = drawTree(d, p.Params, 0), p.span/2
+	}
+	if drawn(siegeName, [4]float64{2: 1}[seed%4]) {
+		p.siege = drawTricks(d, draw.Only)
+	}
+	disastrous, share := drawn(disasterName, [4]float64{3: 1}[seed%4]), pick(d, []float64{0.1, 0.2, 0.4})
 	for i, f := range slices.Concat(attacks(), faults()) {
 		if i < len(attacks()) {
 			f.weight /= 3
+		}
+		if i < len(attacks()) && p.siege != nil {
+			continue
 		}
 		if drawn(f.name, share*f.weight) && !disastrous && f.name != "equivocating-sender" {
 			p.mix = append(p.mix, f)
@@ -282,6 +293,9 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 			})
 		}
 	}
+	if p.siege != nil {
+		description += fmt.Sprintf(", and %s a siege by %v", w.enemy.planSiege(d, p.siege, p.span), p.siege)
+	}
 	if disastrous {
 		description += ", " + disasterName
 		times(3, us.disaster)
@@ -293,7 +307,7 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 		us.settle()
 	}
 	result := w.finish()
-	result.Mix = description
+	result.Mix, result.RealSize = description, p.Params.MinSeats == Full().MinSeats
 	return result, allowance - w.assumptions.allowance
 }
 
