@@ -115,6 +115,7 @@ closing: ## Keep two small sections full for 90 simulated days (half an hour)
 
 campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about 16 hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000
+	go run ./cmd/lanternet-lab sim --users --seeds 1-1000
 	go test -v ./internal/protocol/core -long
 	go test -v -timeout 2h ./internal/lab/sim -long
 

@@ -316,9 +316,9 @@ func (c *client) feed(x *clientCall) {
 	c.input(answer)
 }
 
-// trickle gives the machine an answer once its bytes have crossed a slow line, which the calls share piece by piece.
+// trickle gives the machine an answer once its bytes have crossed a slow line, which the calls share by packets.
 func (c *client) trickle(answer clientcore.Answer, bytes int) {
-	piece := min(bytes, 16<<10)
+	piece := min(bytes, 1400)
 	c.lineFree = max(c.lineFree, c.host.now) + time.Duration(piece)*time.Second/time.Duration(c.downlink)
 	c.host.at(c.lineFree, func() {
 		switch {
