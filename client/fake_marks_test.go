@@ -91,7 +91,10 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 	}
 	if r.ChecksRank() {
 		for s, b := range n.boxes {
-			if s.Sender == r.Asker && s.Recipient == r.Streams[0].Recipient && b.top().Rank > r.Floor {
+			if s.Sender != r.Asker || s.Recipient != r.Streams[0].Recipient || len(b.messages) == 0 {
+				continue
+			}
+			if b.announced = b.announced.Join(r.Announces); b.top().Rank > r.Floor {
 				answer.Past.Top = answer.Past.Top.Join(b.top())
 			}
 		}
@@ -125,7 +128,22 @@ func (b *box) top() (top mail.SignedRank) {
 	for i, m := range b.messages {
 		top = top.Join(mail.SignedRank{Rank: m.Rank, Hash: b.positions[i].Hash, Signature: m.Signature})
 	}
-	return top
+	return top.Join(b.announced).Join(b.lift.SignedRank)
+}
+
+// refutes reports whether a quorum's voters would refuse a message for its guess.
+func (w *world) refutes(m *mail.Message) bool {
+	if own := w.boxes[m.Stream]; !mail.IsGuess(m.Rank) || own != nil && m.Number() <= uint64(len(own.messages)) {
+		return false
+	}
+	for other, b := range w.boxes {
+		sibling := other != m.Stream && other.Sender == m.Stream.Sender && other.Recipient == m.Stream.Recipient
+		overtakes := m.Number() == 1 && b.delivered < len(b.messages)
+		if sibling && (overtakes || b.top().Rank+mail.RankMargin > m.Rank) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *node) sent(sender quorum.PublicKey) *call.Sent {

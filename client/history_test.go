@@ -30,7 +30,7 @@ func (w *world) rawMailboxHas(want ...string) {
 	}
 }
 
-// Two liars and two members that were left out know of nothing, and are the nearest.
+// Two liars and two members that were left out know of nothing, and are the nearest. The honest two store an announcement.
 func TestAClientThatStartsIsReadAfterAnEarlierOneWithAFasterClock(t *testing.T) {
 	for name, after := range map[string]struct{ receipt, send time.Duration }{
 		"Delivered": {0, time.Second}, "OnlyAccepted": {10 * time.Second, time.Second}, "BeforeItsHistoryHasCome": {},
@@ -39,10 +39,14 @@ func TestAClientThatStartsIsReadAfterAnEarlierOneWithAFasterClock(t *testing.T) 
 			inWorld(t, func(w *world) {
 				earlier := w.fromAFastClock("1")
 				time.AfterFunc(after.receipt, func() { w.do(func() { earlier.delivered++ }) })
-				for _, n := range w.members(alice())[:4] {
-					w.do(func() {
-						n.says = func(word *call.Word) bool { *word = call.Word{Sent: new(call.Sent), Heads: word.Heads}; return true }
-					})
+				for i, n := range w.members(alice())[:4] {
+					says := func(word *call.Word) bool {
+						if honest := i >= 2; !honest || !mail.IsLift(word.Past.Top.Rank) {
+							*word = call.Word{Sent: new(call.Sent), Heads: word.Heads}
+						}
+						return true
+					}
+					w.do(func() { n.says = says })
 				}
 				nearest := w.members(alice())[0]
 				w.do(func() {

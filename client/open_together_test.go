@@ -12,6 +12,16 @@ import (
 )
 
 // Two clients of one identity are open together, and their clocks are behind its ranks.
+// hidingRanks is what a member says that lacks or hides the sender's ranks. An honest one stores an announcement.
+func hidingRanks(honest bool) func(*call.Word) bool {
+	return func(word *call.Word) bool {
+		if !honest || !mail.IsLift(word.Past.Top.Rank) {
+			word.Past.Top = mail.SignedRank{}
+		}
+		return true
+	}
+}
+
 func TestClientsThatAreOpenTogether(t *testing.T) {
 	t.Run("AfterAnEarlierClientsClockWasAhead", func(t *testing.T) {
 		inWorld(t, func(w *world) {
@@ -62,8 +72,8 @@ func TestClientsThatAreOpenTogether(t *testing.T) {
 				w.do(func() {
 					_, _ = w.record([]mail.Message{ahead})
 					w.boxes[other].delivered++
-					for _, n := range members[:4] {
-						n.says = func(word *call.Word) bool { word.Past.Top = mail.SignedRank{}; return true }
+					for i, n := range members[:4] {
+						n.says = hidingRanks(i >= 2)
 					}
 				})
 				w.send(slow, "3")

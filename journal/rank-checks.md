@@ -1,6 +1,6 @@
 # A quorum checks every rank
 
-**Decision.** A rank still comes from the clock, but no node sees its message until a quorum has said that it is high enough. [api.md](../docs/api.md#order) has the rules.
+**Decision, which [guesses](guesses.md) have since made the exception.** A rank still comes from the clock, but no node sees its message until a quorum has said that it is high enough. [api.md](../docs/api.md#order) has the rules.
 
 ## The problem
 

@@ -34,16 +34,23 @@ export class History {
     return this.awaited?.has(recipient) === false;
   }
 
+  /** Says whether mail of an earlier client's is known to have been on its way to a recipient. */
+  awaits(recipient: Hex): boolean {
+    return this.awaited?.has(recipient) === true;
+  }
+
+  /** The lowest rank for a message that is ranked anew. It is no clock's, since readers would take that for the time of sending. */
+  get least(): bigint {
+    return rankAt(Date.now() - this.leeway) + 5n;
+  }
+
   /** Returns the rank for now. While the clock is behind, ranks stand still. */
   tick(): bigint {
     return (this.floor = greater(this.floor, rankAt(Date.now())));
   }
 
-  /**
-   * Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that.
-   * The default is no clock's rank, since readers would take that for the time of sending.
-   */
-  follow(above: bigint, least = rankAt(Date.now() - this.leeway) + 5n): bigint {
+  /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */
+  follow(above: bigint, least = this.least): bigint {
     const rank = greater(above + 1n, least) | 1n;
     this.floor = greater(this.floor, stepAbove(rank));
     this.tick();

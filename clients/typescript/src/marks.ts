@@ -264,7 +264,7 @@ export interface Past {
 const rankOf = ({ top }: Word["past"]): bigint => top?.rank ?? 0n;
 
 /** Finds what a quorum says of a sender's streams, each member once all that it held when first asked has a receipt. */
-export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, "signed">, further = false): Tally<Past> {
+export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, "signed">, further = false, lifts = false): Tally<Past> {
   const first = new Map<Hex, Word>();
   const said = new Map<Hex, Word["past"]>();
   return (from, word) => {
@@ -274,7 +274,9 @@ export function tallyPast(roster: Hex[], stream: Stream, history: Pick<History, 
     if (!first.has(from) || rankOf(past) < rankOf(first.get(from)!.past)) first.set(from, word);
     const earlier = further ? [] : first.get(from)!.pending; // the question before a further one has waited for those
     // If a member holds this very message, a copy of the store has given it a rank, and others may count on that.
-    const owes = pending.some(({ nonce, released }) => nonce === stream.nonce || earlier.some((then) => then.nonce === nonce && released < then.head));
+    // But it may hold a guess without being able to deliver it.
+    const owes = pending.some(({ nonce, released }) =>
+      nonce === stream.nonce ? !lifts : earlier.some((then) => then.nonce === nonce && released < then.head));
     if (owes) said.delete(from);
     else said.set(from, past);
     const ranks = [...said.values()].filter(({ own }) => own === past.own).map(rankOf);
@@ -321,23 +323,16 @@ function askOutboxes<T>(section: Section, identity: Identity, places: Place[], n
 }
 
 /** Learns what comes before the message after the first of some places, and for each place whether the section has lost it. */
-export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal, limits?: Limits, further = false) {
+export function askPast(section: Section, identity: Identity, places: Place[], history: History, signal?: AbortSignal, limits?: Limits, further = false, lifts = false) {
   const floor = history.known ? 0n : history.tick();
   return askOutboxes(section, identity, places, (roster) => {
-    const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history, further)];
+    const [learn, tally] = [history.tally(roster, floor), tallyPast(roster, places[0]!.stream, history, further, lifts)];
     return (from, word) => (learn(from, word), tally(from, word));
   }, floor, signal, limits);
 }
 
 /** How long a question is pursued for which nothing waits. Its answer comes with the next one that is needed. */
 const aheadTime = 30_000;
-
-/** Spares an identity's first messages their questions. */
-export async function askHistory(section: Section, identity: Identity, history: History): Promise<void> {
-  const [floor, deadline] = [history.tick(), new Deadline(aheadTime)];
-  const topic: Topic = { box: "outbox", streams: [], floor, device: onlyDevice, acks: [] };
-  await canvass(section, identity, topic, (roster) => history.tally(roster, floor), deadline.signal).finally(() => deadline.end());
-}
 
 /** How long a quorum has to grant a stream. The application's message is not saved meanwhile. */
 const claimTime = 2000;

@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 7
+const Version = 8
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -28,6 +28,8 @@ var migrations = map[int]migration{
 	5: func(kv.Store) {},
 	// Format 7 adds the devices' cursors to inboxes, which space.Open makes from the parts.
 	6: func(kv.Store) {},
+	// Format 8 also adds lifts to boxes.
+	7: stream.RebuildPasts,
 }
 
 // migrationsFrom returns the steps from a store's format to Version.

@@ -18,7 +18,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a voter lets a new stream overtake accepted mail",
-			"internal/protocol/stream/others.go", "return other != e.Stream &&", "return false &&",
+			"internal/protocol/stream/others.go", "return other.Stream != e.Stream &&", "return false &&",
 			inPackage("protocol/core", "ALiarHasNoNewStream"), "members vote for the new stream",
 		},
 		{
@@ -30,6 +30,31 @@ func orderMutants() []mutant {
 			"order: a client shows a message whose rank is unchecked",
 			"internal/protocol/clientcore/hold.go", "if s.ordered {", "if false {",
 			client("OpenTogether"), "read [0-9]+",
+		},
+		{
+			"order: voters do not check a guess",
+			"internal/protocol/stream/guess.go", "l.highestBeside(e)+mail.RankMargin > g.rank", "false",
+			inPackage("protocol/core", "TestGuess/IsCertifiedOnly"), "gets [1-9] votes",
+		},
+		{
+			"order: a stream's later mail hides a rank from its guess",
+			"internal/protocol/stream/past.go", "return p.runnerUp", "return 0",
+			inPackage("protocol/core", "TestGuess/IsNotClearedByItsStreams"), "members vote for it",
+		},
+		{
+			"order: a member signs without the lift that it has",
+			"internal/protocol/round/voter.go", "case !item.Lift.Covers(e.Lift.UpTo(item.Position.Number)):", "case false:",
+			inPackage("protocol/core", "TestLift/IsInEvery"), "without the lift",
+		},
+		{
+			"order: a member copies a guess without its lift",
+			"internal/protocol/repair/evidence.go", " || !w.to.Lift.Covers(a.Lift)", "",
+			inPackage("protocol/core", "TestLift/CannotBeLeftOut"), "without its lift",
+		},
+		{
+			"order: a reader ignores a lift",
+			"internal/protocol/clientcore/inbox.go", "m.Rank = max(m.Rank, a.Lift.Rank)", "_ = m",
+			client("ALiarServesAGuess"), "read .*, want",
 		},
 		{
 			"order: a member takes any rank with a receipt",
@@ -244,7 +269,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member confirms acknowledgements before its sync",
-			"internal/protocol/poll/word.go", "case acks:", "case acks && false:",
+			"internal/protocol/poll/word.go", "case writes:", "case writes && false:",
 			inPackage("protocol/core", "OnlyAfterASync"), "without waiting for the disk",
 		},
 		{

@@ -86,6 +86,7 @@ func (c *crowd) backUpUnsent(d, to *device) mail.Stream {
 }
 
 // restoreClosed puts that backup back, and demands that the device be told that the note may have arrived.
+// A recipient's section that still has the inbox gives the note's receipt instead. Either way its source must refuse it.
 func (c *crowd) restoreClosed(d *device) {
 	c.t.Helper()
 	d.forgetful = true
@@ -93,7 +94,13 @@ func (c *crowd) restoreClosed(d *device) {
 	flow := d.life.flows[0]
 	c.must(len(flow.queue) == 1, "the backup has %d notes without a receipt", len(flow.queue))
 	c.Run(Deadline)
-	c.must(errors.Is(flow.ended, mail.ErrClosed), "a restored sender was told: %v", flow.ended)
+	name := flow.core.Name()
+	receipt := flow.ended == nil && len(flow.queue) == 0 && c.holders(mail.Inbox, name) > 0
+	c.must(receipt || errors.Is(flow.ended, mail.ErrClosed), "a restored sender was told: %v", flow.ended)
+	for _, n := range slices.DeleteFunc(c.Members(d.address), (*Node).Hostile) {
+		ledger, _ := n.storedBoxes()
+		c.must(ledger.Closure.Refuses(ledger.Get(mail.Outbox, name)) != nil, "%v would take the note again", n)
+	}
 }
 
 func (c *crowd) settle() {

@@ -40,6 +40,7 @@ func (n *Node) inPieces(work *cost.Work, turn func() (effects func())) func() {
 	var piece func(*cost.Work) func()
 	piece = func(work *cost.Work) func() {
 		if n.process != process {
+			work.Add(&p.unpaid, 1) // as a whole turn is paid for, though its process is killed
 			return nil
 		}
 		done := p.compute()

@@ -22,14 +22,14 @@ func TestTheWorkForAMessage(t *testing.T) {
 	if !r.Pass {
 		t.Fatal("the run failed")
 	}
-	// Clients ask their one question as they open, and no more may move there unseen.
+	// No work may move to the start unseen.
 	const opening = 116_000.0
 	if got := float64(r.Startup[report.Frames]); got > opening*(1+tolerance) {
 		t.Errorf("the start takes %v frames, and took %v", got, opening)
 	}
 	warm := r.Stretches[0]
 	for name, want := range map[string]float64{
-		report.Frames: 100.1, report.Rounds: 1.1, report.Syncs: 21.5, report.Checks: 153.6, report.Calls: 4.98,
+		report.Frames: 54.4, report.Rounds: 1.1, report.Syncs: 21.5, report.Checks: 138.1, report.Calls: 4.21,
 	} {
 		if got := float64(warm.Counts[name]) / float64(warm.Receipts); math.Abs(got/want-1) > tolerance {
 			t.Errorf("a message takes %.4g %s, and took %v", got, name, want)

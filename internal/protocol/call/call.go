@@ -62,6 +62,9 @@ type Receipt struct {
 	// Renew has the recipient's section sign again, under its present key.
 	// Recounted then has the content hashes after Number, as far as the member has them.
 	Renew bool
+	// Absent, unless 0, has the recipient's section answer with a new receipt, or else with its claim at the
+	// mail.AbsentPosition of Number and this nonce.
+	Absent uint64
 }
 
 // Read subscribes to a mailbox. The events are Mail and CaughtUp, without end;

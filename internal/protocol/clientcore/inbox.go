@@ -149,11 +149,17 @@ func invalidRun(problem string) error {
 }
 
 // openRun returns the letters of a run that come after a position, if their sender signed them and they lead to the run's attestation.
+// A letter that the attestation lifts has that rank.
 func openRun(n *chain.Network, recipient recipient, run *call.Run, position mail.Position) ([]Signed, error) {
 	a := &run.Attestation
 	letters, err := signedAfter(n, recipient, a.Stream, run, position)
 	if len(letters) == 0 {
 		return nil, err
+	}
+	for i := range letters {
+		if m := &letters[i].Message; m.Number() == a.Lift.Number {
+			m.Rank = max(m.Rank, a.Lift.Rank)
+		}
 	}
 	position = letters[len(letters)-1].Position
 	for _, digest := range run.Later {

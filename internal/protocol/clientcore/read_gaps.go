@@ -70,7 +70,7 @@ func (r *reader) overtaken(letter *Signed) bool {
 		return false
 	}
 	const onItsWay = uint64(arrivalTime/time.Millisecond) * mail.RankStep
-	fromClock := rank%mail.RankStep <= 1 // or it was asked for, and tells nothing of the time
+	fromClock := rank%mail.GuessMark <= 1 // or it was asked for, and tells nothing of the time
 	return fromClock && top-rank > onItsWay || rank < mail.RankAt(r.m.trust.head().Refounded)
 }
 

@@ -6,6 +6,7 @@ func (m *Machine) RestoreSigned(id *Identity, messages []Signed) *Stream {
 	first := &messages[0].Message
 	s := m.OpenStream(id, first.Stream, nil)
 	s.delivered, s.accepted, s.unranked = first.After, first.After.Number, true
+	s.guessing = repeating
 	for _, signed := range messages {
 		s.push(signed, nil)
 	}

@@ -22,11 +22,11 @@ const resumeTime = 2 * time.Second
 var errNotResumed = errors.New("no quorum has granted the stream")
 
 // GiveUp notes that the driver will submit no more to a stream that it has written in. It does nothing if the stream
-// has messages without a receipt.
+// has messages without a receipt, or has a lift, of which the next client would not know.
 type GiveUp struct{ Stream *Stream }
 
 func (in GiveUp) apply(m *Machine) {
-	if s := in.Stream; len(s.queue) == 0 && s.receipted().number > 0 && !s.abandoned {
+	if s := in.Stream; len(s.queue) == 0 && s.receipted().number > 0 && !s.abandoned && s.guessing != hasLifted {
 		m.save(s.identity, s.givenUpKey(), s.head())
 	}
 }

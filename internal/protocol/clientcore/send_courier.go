@@ -87,18 +87,19 @@ type passing struct {
 
 // route is the calls made to one member. It starts from the first message that is not settled.
 type route struct {
-	member   *member
-	scope    scope
-	offers   []*offer // that are open, in order
-	offered  uint64
-	accepted uint64
-	latest   time.Time // of the offers
-	inquired time.Time
-	told     time.Time // when the member first said to wait, since the last progress and unless its call has ended
-	busy     bool      // it has answered with the section's word for that
-	broken   bool      // one of its calls has failed
-	rewound  bool
-	ahead    *prefetch // of the recipient's chain, if that had expired
+	member    *member
+	scope     scope
+	offers    []*offer // that are open, in order
+	offered   uint64
+	accepted  uint64
+	latest    time.Time // of the offers
+	inquired  time.Time
+	askedHead time.Time
+	told      time.Time // when the member first said to wait, since the last progress and unless its call has ended
+	busy      bool      // it has answered with the section's word for that
+	broken    bool      // one of its calls has failed
+	rewound   bool
+	ahead     *prefetch // of the recipient's chain, if that had expired
 }
 
 // offer is one call.
@@ -173,6 +174,9 @@ func (k *courier) step(now time.Time) time.Time {
 		}
 		k.leave(r, reason)
 		return now
+	}
+	if k.awaitsHead() {
+		return k.askHead(r, now)
 	}
 	if len(r.offers) > 0 {
 		due = timer.Earlier(timer.Earlier(due, k.watch(now)), k.inquire(r, now))
@@ -462,6 +466,7 @@ func (k *courier) save(r *route, batch []queued) {
 // offer makes a call, which ends well only with a verified receipt.
 func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
 	f.at, k.shown = k.m.now, max(k.shown, f.last)
+	k.noteShown()
 	r.offers, r.offered, r.latest = append(r.offers, f), f.last, f.at
 	if r.busy = false; k.failures == 0 {
 		k.began = f.at

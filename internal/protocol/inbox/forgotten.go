@@ -8,13 +8,21 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// RepeatReceipt signs for an inbox's head again, for a source that has forgotten its last receipts.
+// RepeatReceipt signs for an inbox's head again, for a source that has forgotten its last receipts. A sender that
+// is about to lift a guess gets that receipt too, or else the claim that its message is absent.
 // Anyone may ask, as anyone could offer the inbox a certificate again.
 func (in *Inbox) RepeatReceipt(m *peer.Recertify) {
 	if in.Serves(m.Stream.Recipient) != nil {
 		return
 	}
 	in.Env.Cause.Wasted += delivery.ResendWork
+	if number, asksAbsence := m.Position.Absent(); asksAbsence {
+		if in.reached(m.Stream) < number {
+			in.SignAgain(m, &round.Request{Box: mail.Inbox, Stream: m.Stream, Position: m.Position, Everyone: true, Takeover: true})
+			return
+		}
+		m.Position = mail.Position{Number: number}
+	}
 	inbox := in.Ledger.Get(mail.Inbox, m.Stream)
 	head := inbox.Vouched() // if unverified mail follows, this much lets those who have witnessed the rest hand it back
 	held := inbox.Head.Number >= m.Position.Number

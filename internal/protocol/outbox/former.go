@@ -12,7 +12,7 @@ import (
 )
 
 // No client takes a founder's sum from a node. So if a stored receipt is one, the destination is asked to sign again.
-// It is asked too for a sender whose receipt has expired without a stamp.
+// It is asked too for a sender whose receipt has expired without a stamp, and for one that is about to lift a guess.
 
 // maxRenewalCalls bounds the calls that wait for one stream's new receipt.
 const maxRenewalCalls = 16
@@ -28,6 +28,10 @@ type waitingCall struct {
 	request call.Receipt
 }
 
+func (c *waitingCall) answeredBy(position mail.Position) bool {
+	return position.Number >= c.request.Number || position == mail.AbsentPosition(c.request.Number, c.request.Absent)
+}
+
 // renewFor has a call answered with a new receipt for a position, or refused if none comes in time.
 func (r *Receipts) renewFor(id call.ID, request call.Receipt, position mail.Position) {
 	name := request.Stream
@@ -39,19 +43,22 @@ func (r *Receipts) renewFor(id call.ID, request call.Receipt, position mail.Posi
 		waiting = new(renewal)
 		r.renewals[name] = waiting
 		r.Env.Set(&waiting.timer, delivery.ReclaimFor, func() { r.endRenewal(name, nil) })
-		r.Env.Charge(r.Env.Cause.Host, delivery.ResendWork)
-		defer r.AskAgain(name.Recipient, name, position) // once the call is listed
 	}
 	if waiting == nil || len(waiting.calls) == maxRenewalCalls {
 		r.Env.Refuse(id, mail.ErrPending)
 		return
 	}
-	r.Env.Charge(r.Env.Cause.Host, quota.Lookup*time.Duration(min(position.Number-request.Number, mail.Window)))
+	hashes := position.Number - min(request.Number, position.Number)
+	r.Env.Charge(r.Env.Cause.Host, quota.Lookup*time.Duration(min(hashes, mail.Window)))
 	waiting.calls = append(waiting.calls, waitingCall{id, request})
+	if len(waiting.calls) == 1 || request.Absent != 0 { // each nonce needs a claim of its own
+		r.Env.Charge(r.Env.Cause.Host, delivery.ResendWork)
+		r.AskAgain(name.Recipient, name, position)
+	}
 }
 
-// renewed takes a receipt that may be the answer to renewFor.
-func (r *Receipts) renewed(from quorum.PublicKey, receipt *mail.Attestation) {
+// Renewed takes an inbox's attestation that may be the answer to renewFor.
+func (r *Receipts) Renewed(from quorum.PublicKey, receipt *mail.Attestation) {
 	if r.renewals[receipt.Stream] == nil {
 		return
 	}
@@ -71,7 +78,7 @@ func (r *Receipts) endRenewal(name mail.Stream, receipt *mail.Attestation) {
 	r.Env.Stop(&waiting.timer)
 	delete(r.renewals, name)
 	for _, c := range waiting.calls {
-		if receipt == nil || c.request.Number > receipt.Position.Number {
+		if receipt == nil || !c.answeredBy(receipt.Position) {
 			r.Env.Refuse(c.id, mail.ErrPending)
 			continue
 		}

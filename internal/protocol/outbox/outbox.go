@@ -90,7 +90,7 @@ func New(member *delivery.Member) *Outbox {
 	o.dispatcher.offer = o.coordinator.offer
 	o.turns = &turns{
 		view: v, pending: o.pending, dispatcher: o.dispatcher, coordinator: o.coordinator,
-		takeovers: gauge.Budget(load.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{},
+		takeovers: gauge.Budget(load.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{}, sought: sought{},
 	}
 	o.Receipts = &Receipts{
 		view: v, limits: o.limits, lanes: o.lanes, attempts: o.attempts, pending: o.pending, calls: o.calls,

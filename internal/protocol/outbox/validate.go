@@ -58,12 +58,12 @@ func (v *validator) authentic(s *send) error {
 	if err := v.verify(s.messages[s.count-1:]); err != nil {
 		return err
 	}
+	if _, outranked := v.outranked(entry, s.messages); outranked && !s.handedBack {
+		return mail.ErrOutranked
+	}
 	fresh := freshOf(entry, s.messages)
 	if len(fresh) == 0 {
 		return nil
-	}
-	if _, outranked := v.Ledger.Outranked(entry, &s.messages[0]); outranked && !s.handedBack {
-		return mail.ErrOutranked
 	}
 	if err := v.room(s, entry, fresh); err != nil {
 		return err

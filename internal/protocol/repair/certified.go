@@ -26,7 +26,7 @@ func (ec *evidenceChecker) lacksCertificate(w *want) bool {
 		return false
 	}
 	a := ec.ledger.Records.Certificate(w.slot, w.to.Certified)
-	return a == nil || a.Key != ec.atlas.Table.Closing()
+	return a == nil || a.Key != ec.atlas.Table.Closing() || !w.to.Lift.Covers(a.Lift)
 }
 
 // proveCertified checks and keeps the certificate that came unasked, or else the one that the source has shown.
@@ -46,7 +46,7 @@ func (ec *evidenceChecker) proveCertified(c *Copy, w *want) error {
 
 func (ec *evidenceChecker) keepCertificate(c *Copy, w *want, a *mail.Attestation) error {
 	fits := a != nil && a.Box == mail.Outbox && a.Stream == w.to.Stream && a.Position == w.to.Certified && !a.Provisional
-	if !fits || a.Key != ec.atlas.Table.Closing() || ec.atlas.Admits(a) != nil {
+	if !fits || !w.to.Lift.Covers(a.Lift) || a.Key != ec.atlas.Table.Closing() || ec.atlas.Admits(a) != nil {
 		return errUnproved
 	}
 	if ec.lapsed(c, a) {

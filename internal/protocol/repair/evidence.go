@@ -101,6 +101,15 @@ func (ec *evidenceChecker) topSigned(w *want, live *stream.Entry) bool {
 	return w.to.Top == root.Top
 }
 
+// liftSigned is topSigned for a record's lift.
+func (ec *evidenceChecker) liftSigned(w *want, live *stream.Entry) bool {
+	if ec.ledger.Signatures.LiftSigned(live, w.to.Lift) {
+		return true
+	}
+	root, _ := ec.rooted(w)
+	return w.to.Lift == root.Lift
+}
+
 // cursorsSigned is topSigned for a record's cursors, which must be its recipient's.
 func (ec *evidenceChecker) cursorsSigned(w *want, live *stream.Entry) bool {
 	if w.cursorsChecked || len(w.to.Cursors) == 0 {
@@ -169,7 +178,7 @@ func (ec *evidenceChecker) judge(c *Copy, w *want) error {
 
 func (ec *evidenceChecker) admit(c *Copy, w *want, a *mail.Attestation) error {
 	update := stream.Update{Box: w.to.Box, Stream: w.to.Stream, Evidence: stream.Evidence{Attestation: a}}
-	if !update.FromFarEnd() || a.Position != w.to.Attested() {
+	if !update.FromFarEnd() || a.Position != w.to.Attested() || !w.to.Lift.Covers(a.Lift) {
 		return errUnproved
 	}
 	err := ec.atlas.Admits(a)

@@ -71,7 +71,7 @@ func (s Scales) rivals(a, b *stream.Record) bool {
 
 // mayDrop reports whether what a state's record does not keep of a report's is owed to nobody.
 func (s Scales) mayDrop(state, old *stream.Record, reported []*stream.Record) bool {
-	if !state.Empty() && !state.Top.Covers(old.Top) {
+	if !state.Empty() && (!state.Top.Covers(old.Top) || !state.Lift.Covers(old.Lift)) {
 		return false
 	}
 	var against func(witness *stream.Record, seen mail.Position) bool
@@ -136,7 +136,7 @@ func (s Scales) founded(reported []*stream.Record) []*stream.Record {
 		if s.Unfounded(record, reported) {
 			founded[i] = &stream.Record{Summary: stream.Summary{
 				Stream: record.Stream, Head: s.Root.Released, Released: s.Root.Released,
-				Forked: record.Forked, Doubt: stream.Unconfirmed, Top: record.Top,
+				Forked: record.Forked, Doubt: stream.Unconfirmed, Top: record.Top, Lift: record.Lift,
 			}}
 		}
 	}
@@ -201,6 +201,7 @@ func (s Scales) choices(reported []*stream.Record) (choices []*stream.Record) {
 		choice := s.Ledger.Records.Join(fitting...)
 		for _, record := range reported {
 			choice.Doubt, choice.Top = choice.Doubt.Join(record.Doubt), choice.Top.Join(record.Top)
+			choice.Lift = choice.Lift.Join(record.Lift)
 		}
 		choice.JoinCursors(reported...)
 		choices = append(choices, choice)

@@ -165,6 +165,8 @@ func (im *importer) try(c *Copy, w *want) error {
 		return nil
 	case !c.trusted() && !im.evidence.topSigned(w, live):
 		return errUnproved
+	case !c.trusted() && !im.evidence.liftSigned(w, live):
+		return errUnproved
 	case !c.trusted() && !im.evidence.cursorsSigned(w, live):
 		return errUnproved
 	case c.Purpose == Cover && im.arbiter.votersScales(w.slot).Keeps(w.from, w.to):

@@ -15,6 +15,13 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 	if err := l.Closure.Refuses(before); err != nil {
 		return before, err
 	}
+	var lift mail.Lift
+	if attested.Number > 0 && u.Attestation != nil {
+		lift = u.Attestation.Lift
+	}
+	if !l.Signatures.LiftSigned(before, lift) {
+		return before, mail.ErrSignature
+	}
 	e := l.Versions.edit(before)
 	var err error
 	if u.Box == mail.Outbox {
@@ -22,6 +29,7 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 	} else {
 		err = l.applyInbox(slot, e, u, attested)
 	}
+	e.takeLift(lift)
 	if l.confirm(e, attested); e.Attested() != before.Attested() || e.Unverified != before.Unverified {
 		e.Attestation = nil
 		if u.FromFarEnd() && u.Attestation.Position == attested {
@@ -40,10 +48,11 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 // as it then is.
 func (l *Ledger) Certify(a *mail.Attestation) *Entry {
 	before := l.entries.get(mail.Outbox, a.Stream)
-	if !l.Wants(before, a) {
+	if !l.Wants(before, a) || !l.Signatures.LiftSigned(before, a.Lift) {
 		return before
 	}
 	e := l.Versions.edit(before)
+	e.takeLift(a.Lift)
 	e.Certified, e.Certificate = a.Position, a
 	l.save(e.Slot(), before, e)
 	return e
@@ -79,6 +88,9 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 			if held, ok := l.Bodies.position(e, m.Number()); ok && held != m.Position(l.net) {
 				return mail.ErrConflict
 			}
+			if err := l.liftHeld(e, m); err != nil {
+				return err
+			}
 			continue
 		}
 		position, err := l.Signatures.Check(m)
@@ -94,9 +106,31 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 		}
 		l.Bodies.put(slot, position, m)
 		e.Head, e.Bytes = position, e.Bytes+int64(Size(m))
-		e.Top = e.Top.Join(mail.SignedRank{Rank: m.Rank, Hash: position.Hash, Signature: m.Signature})
+		e.noteRank(m, position)
 	}
 	return nil
+}
+
+// noteRank follows a message that an outbox has taken, whose signature has been checked.
+func (e *Entry) noteRank(m *mail.Message, position mail.Position) {
+	rank := mail.SignedRank{Rank: m.Rank, Hash: position.Hash, Signature: m.Signature}
+	e.Top = e.Top.Join(rank)
+	if e.noteGuess(m); mail.IsLift(m.Rank) {
+		e.takeLift(mail.Lift{Number: position.Number, SignedRank: rank})
+	}
+}
+
+// liftHeld takes the lift of a message that an outbox has already, if it comes with a new one.
+func (l *Ledger) liftHeld(e *Entry, m *mail.Message) error {
+	known := e.Lift.Number > m.Number() || e.Lift.Number == m.Number() && e.Lift.Rank >= m.Rank
+	if !mail.IsLift(m.Rank) || known || m.Number() <= e.Released.Number {
+		return nil
+	}
+	position, err := l.Signatures.Check(m)
+	if err == nil {
+		e.noteRank(m, position)
+	}
+	return err
 }
 
 // applyInbox reads backwards from the attested position, so each body is known
@@ -258,7 +292,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	l.release(slot, e, r.Released)
 	e.Forked, e.Ack, e.Certified, e.Certificate = r.Forked, r.Ack, r.Certified, certificate
 	e.Unverified, e.Verified, e.Doubt, e.Top = r.Unverified, r.Verified, r.Doubt, r.Top
-	e.Ends, e.Cursors = r.Ends, r.Cursors
+	e.Ends, e.Cursors, e.Lift = r.Ends, r.Cursors, r.Lift
 	if !e.Empty() || !before.Empty() {
 		l.save(slot, before, e)
 	}

@@ -191,6 +191,7 @@ func (b *Bodies) extend(slot Slot, e *Entry, head mail.Position) {
 			b.store.Delete(keptKey(slot, keptBody, at)) // whatever put it there: a release does not set setAside
 		}
 		at, e.Bytes = m.After, e.Bytes+int64(Size(m))
+		e.noteGuess(m)
 	}
 	e.Head = head
 }

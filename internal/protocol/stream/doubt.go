@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -44,13 +43,6 @@ func (e *Entry) Receipted() uint64 {
 		return e.Released.Number
 	}
 	return min(e.receipted, e.Released.Number)
-}
-
-// codeReceipted ends the encoding of an outbox's entry. It adds nothing unless the outbox is in doubt.
-func (e *Entry) codeReceipted(c *wire.Coder) {
-	if c.Reading() && c.Remaining() > 0 || !c.Reading() && e.Doubt != Sure {
-		c.Uint(&e.receipted)
-	}
 }
 
 // Suspect puts a stream's outbox in doubt.

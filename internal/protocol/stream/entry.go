@@ -70,6 +70,8 @@ type Summary struct {
 	Doubt Doubt
 	// Top is the highest rank of any message that an outbox has held. A client that starts ranks its mail above that.
 	Top mail.SignedRank
+	// Lift is the latest that the box has seen. See guess.go.
+	Lift mail.Lift
 	// Ends is the epoch from which a finished box may be forgotten, or Due, or zero. See horizon.go.
 	Ends mail.Epoch
 }
@@ -144,6 +146,7 @@ type Entry struct {
 	trimmed uint64 // no hash is left of the messages up to this number
 
 	receipted uint64 // as Receipted was before the last change, or the number of a receipt that it brought
+	guess     guess
 }
 
 // Code implements the canonical encoding. The summary comes first, with its
@@ -159,7 +162,7 @@ func (e *Entry) Code(c *wire.Coder) {
 	if e.Box == mail.Inbox {
 		e.Cursors.codeLast(c)
 	} else {
-		e.codeReceipted(c)
+		e.codeOutboxEnd(c)
 	}
 }
 

@@ -85,7 +85,7 @@ func (s *Summary) Finished() bool {
 func (c *Closure) Date(e *Entry) mail.Epoch {
 	rank := e.Top.Rank
 	if e.Box == mail.Inbox && len(e.Rivals) > 0 {
-		rank = e.Rivals[0].Rank
+		rank = max(e.Rivals[0].Rank, e.Lift.Rank)
 	}
 	written := mail.EpochAt(c.net, time.UnixMilli(int64(rank/mail.RankStep)))
 	return max(e.Stream.Epoch(), written-min(written, mail.WritableEpochs-1))

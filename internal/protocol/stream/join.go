@@ -83,7 +83,7 @@ func (rs *Records) Join(records ...*Record) *Record {
 		}
 	}
 	for _, r := range records {
-		if r.Box == mail.Outbox {
+		if joined.Lift = joined.Lift.Join(r.Lift); r.Box == mail.Outbox {
 			rs.joinOutbox(&joined, r)
 		} else if r.Released.Number > joined.Released.Number && rs.Passes(&joined, r.Released) {
 			joined.Released, joined.Ack = r.Released, r.Ack
@@ -122,7 +122,7 @@ func (rs *Records) Covers(r, old *Record) bool {
 	switch {
 	case old.Empty():
 		return true
-	case r.Empty():
+	case r.Empty(), !r.Lift.Covers(old.Lift):
 		return false
 	case r.Box == mail.Inbox:
 		released := r.Released.Number >= old.Released.Number || rs.Misses(r, old.Released)

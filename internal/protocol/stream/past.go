@@ -16,6 +16,26 @@ type Past struct {
 	Count uint64
 	Sum   uint64          // of their Shares
 	Top   mail.SignedRank // the highest that any of them has had
+
+	owner    [8]byte // the nonce of the stream that has had Top
+	runnerUp uint64  // the highest rank of the others
+}
+
+// beside returns the highest rank of all the streams but one.
+func (p *Past) beside(nonce [8]byte) uint64 {
+	if nonce == p.owner {
+		return p.runnerUp
+	}
+	return p.Top.Rank
+}
+
+func (p *Past) join(nonce [8]byte, top mail.SignedRank) {
+	if nonce != p.owner {
+		p.runnerUp = max(p.runnerUp, min(top.Rank, p.Top.Rank))
+	}
+	if !p.Top.Covers(top) {
+		p.Top, p.owner = top, nonce
+	}
 }
 
 // Code implements the canonical encoding.
@@ -23,6 +43,8 @@ func (p *Past) Code(c *wire.Coder) {
 	c.Uint(&p.Count)
 	c.Uint(&p.Sum)
 	p.Top.Code(c)
+	c.Fixed(p.owner[:])
+	c.Uint(&p.runnerUp)
 }
 
 // past reports whether a box is counted in its pair's Past. A rule is no mail, so no reader would meet it.
@@ -68,7 +90,8 @@ func notePast(store kv.Store, before, after *Entry) {
 	var past Past
 	key := pastKey(&after.Stream)
 	kv.Load(store, key, &past)
-	past.Sum, past.Top = past.Sum^before.share()^after.share(), past.Top.Join(after.Top)
+	past.Sum ^= before.share() ^ after.share()
+	past.join(after.Stream.Nonce, after.Top)
 	if after.past() {
 		past.Count++
 	}
@@ -82,7 +105,8 @@ func notePast(store kv.Store, before, after *Entry) {
 	}
 }
 
-// RebuildPasts migrates a store of disk format 4, whose Pasts did not say how far their streams had come.
+// RebuildPasts migrates a store whose Pasts lack a field: how far their streams have come in disk format 4, and which
+// has the highest rank in format 7.
 func RebuildPasts(store kv.Store) {
 	var boxes []Summary
 	store.Scan(kv.Key(kv.Entries), kv.Beyond(kv.Key(kv.Entries)), func(_, value []byte) bool {

@@ -15,19 +15,26 @@ import (
 // may have an inbox's mail as unverified too. The one exception is a position that the recipient has acknowledged, for
 // which a member signs on the recipient's word and the sender's.
 
-// codeUnverified also gives the box's end, which no box with unverified mail has. The other fields must have been
-// coded.
+// codeUnverified also gives the box's end, which no box with unverified mail has, and its lift. The other fields must
+// have been coded.
 func (s *Summary) codeUnverified(c *wire.Coder) {
-	const unverified, ending uint8 = 1, 2
+	const unverified, ending, liftFollows uint8 = 1, 2, 3
 	var kind uint8
 	if s.Unverified {
 		kind = unverified
 	} else if s.Ends > 0 && s.Finished() {
 		kind = ending
 	}
-	wire.Small(c, &kind, ending)
+	if s.Lift.Number > 0 {
+		kind += liftFollows
+	}
+	wire.Small(c, &kind, ending+liftFollows)
 	if c.Reading() {
-		s.Unverified, s.Ends = kind == unverified, 0
+		s.Unverified, s.Ends, s.Lift = kind%liftFollows == unverified, 0, mail.Lift{}
+	}
+	if kind >= liftFollows {
+		s.Lift.Code(c)
+		kind -= liftFollows
 	}
 	if kind == ending {
 		s.Ends.Code(c)

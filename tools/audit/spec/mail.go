@@ -128,11 +128,21 @@ type Attestation struct {
 // othersFollow has the place of provisional in an outbox's claim that sums up the sender's other streams.
 const othersFollow = 2
 
+// liftFollows is added to a claim's first flag if it carries a lift.
+const liftFollows = 2
+
 // Attestation reads an attestation.
 func (d *Decoder) Attestation() Attestation {
 	all := d.rest
 	a := Attestation{Inbox: d.bool(), Stream: d.Stream(), Position: d.position()}
-	a.Kept = d.bool() && !a.Inbox // or else full
+	flags := d.uint(liftFollows + 1)
+	a.Kept = flags%2 == 1 && !a.Inbox // or else full
+	if flags >= liftFollows {
+		number, rank := d.uint(a.Position.Number), d.uint(Unlimited)
+		d.need(number > 0 && rank%2 == 0 && rank%512 != 0, "lift")
+		d.Hash()
+		d.take(64)
+	}
 	if mark := d.uint(othersFollow); mark == othersFollow {
 		d.need(!a.Inbox && d.uint(Unlimited) > 0, "sum of other streams")
 	} else {

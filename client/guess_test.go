@@ -1,0 +1,77 @@
+package client_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// watchSends has alice's members show each Send to a function, which may refuse it.
+func (w *world) watchSends(refusal func(call.Send) error) {
+	watch := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+		if send, ok := request.(call.Send); ok {
+			if err := refusal(send); err != nil {
+				emit(call.Refused{Reason: err})
+				return
+			}
+		}
+		honest(request, emit)
+	}
+	for _, n := range w.members(alice()) {
+		w.do(func() { n.conduct = watch })
+	}
+}
+
+func TestAnIdleStreamAsksNoQuorum(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var questions atomic.Int32
+		for _, n := range w.members(alice()) {
+			w.do(func() { n.says = func(*call.Word) bool { questions.Add(1); return true } })
+		}
+		c := w.connected(client.Config{Secret: alice()})
+		w.arrives(w.send(c, "1"))
+		w.arrives(w.send(c, "2"))
+		if time.Sleep(time.Minute); questions.Load() > 0 {
+			w.Errorf("members have given %d words", questions.Load())
+		}
+		w.mailboxHas("1", "2")
+	})
+}
+
+func TestALiarServesAGuessInPlaceOfItsLift(t *testing.T) {
+	inWorld(t, func(w *world) {
+		earlier := w.fromAFastClock("1")
+		w.do(func() { earlier.delivered++ })
+		var guess atomic.Pointer[mail.Message]
+		w.watchSends(func(send call.Send) error { guess.CompareAndSwap(nil, &send.Messages[0]); return nil })
+		w.arrives(w.send(w.connected(client.Config{Secret: alice(), Raw: true}), "2"))
+		w.do(func() { w.boxes[guess.Load().Stream].messages[0] = *guess.Load() })
+		w.rawMailboxHas("1", "2")
+	})
+}
+
+// A member has the guess delivered, and refuses it all the same. The sender's section hears of no receipt.
+func TestAGuessThatHasArrivedIsNotLifted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.connected(client.Config{Secret: alice(), Raw: true})
+		for _, n := range w.members(alice()) {
+			w.do(func() { n.says = func(word *call.Word) bool { word.Past.Own = false; return true } })
+		}
+		w.watchSends(func(send call.Send) error {
+			if rank := send.Messages[0].Rank; !mail.IsGuess(rank) {
+				w.Errorf("it has signed the rank %d", rank)
+			}
+			var own *box
+			w.do(func() { own, _ = w.record(send.Messages) })
+			later := w.fromAFastClock("2")
+			w.do(func() { own.delivered, later.delivered = 1, 1 })
+			return mail.ErrOutranked
+		})
+		w.arrives(w.send(c, "1"))
+		w.rawMailboxHas("1", "2")
+	})
+}

@@ -1,0 +1,59 @@
+package outbox
+
+import (
+	"github.com/lanternet/lanternet/internal/protocol/round"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// An outbox may hold a refuted guess (mail/lift.go) whose sender will never lift it. The sender has gone, or the guess
+// has been handed back after a rollback. Members then ask the destination in their turns. It answers with the receipt,
+// if the guess was delivered before it was outranked. Otherwise it says when its recipient has read all the sender's
+// other mail, after which the guess can be out of order with nothing.
+
+// beforeRefuted returns the position before an outbox's refuted guess, or its head if it has none.
+func (v *view) beforeRefuted(entry *stream.Entry) mail.Position {
+	guess := v.Ledger.Refuted(entry, v.Atlas.Own().Refounded)
+	if guess == 0 {
+		return entry.Head
+	}
+	position, _ := v.Ledger.Position(entry, guess-1)
+	return position
+}
+
+// refutedFirst returns the first message that an outbox holds, and reports whether that is a refuted guess.
+func (v *view) refutedFirst(name mail.Stream) (guess mail.Position, refuted bool) {
+	entry := v.Ledger.Get(mail.Outbox, name)
+	if v.Ledger.Refuted(entry, v.Atlas.Own().Refounded) != entry.Released.Number+1 {
+		return guess, false
+	}
+	return v.Ledger.Position(entry, entry.Released.Number+1)
+}
+
+// seekRefuted asks the destination about an outbox that begins with a refuted guess, and reports whether it does.
+func (t *turns) seekRefuted(d *pendingDelivery) bool {
+	guess, refuted := t.refutedFirst(d.stream)
+	if _, lately := t.sought[d.stream]; refuted && !lately && t.sought.add(t.Env, d.stream) {
+		t.AskAgain(d.stream.Recipient, d.stream, mail.DrainedPosition(guess))
+	}
+	return refuted
+}
+
+// Drained takes the destination's claim at a DrainedPosition, and has the guess certified on that.
+func (r *Receipts) Drained(from quorum.PublicKey, claim *mail.Attestation) {
+	if _, asked := r.turns.sought[claim.Stream]; !asked {
+		return
+	}
+	r.Trust.Admit(claim.Key, r.Prover(claim.Key, from), func() {
+		d := r.pending.bySlot[stream.SlotOf(mail.Outbox, claim.Stream)]
+		guess, refuted := r.refutedFirst(claim.Stream)
+		if d == nil || d.rounds > 0 || !refuted || claim.Position != mail.DrainedPosition(guess) {
+			return
+		}
+		request := &round.Request{
+			Stream: d.stream, After: guess.Number - 1, Position: guess, Evidence: claim, Everyone: true, Takeover: true,
+		}
+		r.coordinator.certify(d, request, func(at *attempt) { r.coordinator.dispatcher.dispatch(at, nil) })
+	})
+}

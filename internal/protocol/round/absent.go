@@ -1,0 +1,53 @@
+package round
+
+import (
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
+	"github.com/lanternet/lanternet/mail"
+)
+
+// lacks reports whether this node may sign a claim at a mail.AbsentPosition or DrainedPosition, which stores nothing.
+// A receipt's signers
+// share an honest member with any quorum, so the claim shows that the message had no receipt when its nonce was drawn.
+func (r *Rounds) lacks(key chain.Trusted, item *peer.Item) bool {
+	number, _ := item.Position.Absent()
+	plain := mail.Claim{Box: mail.Inbox, Stream: item.Stream, Position: item.Position}
+	inbox := r.ledger.Sequels.Furthest(item.Stream)
+	reached := inbox.Stream.Base.Number + inbox.Head.Number
+	if item.Position.Drained() && r.space.Others(r.ledger.Get(mail.Inbox, item.Stream)) != 0 {
+		return false
+	}
+	return item.Claim() == plain && key.Prefix.Contains(item.Stream.Recipient) && reached < number
+}
+
+// outranks returns why this node would not sign an outbox's item until its sender has ranked a message anew, if so.
+// A refuted guess is in order after all if the item shows that the recipient has read the sender's other mail.
+func (r *Rounds) outranks(e *stream.Entry, item *peer.Item) (peer.Ground, bool) {
+	if r.ledger.Overtakes(e) {
+		return peer.Outranked, true
+	}
+	number := r.ledger.Refuted(e, r.atlas.Own().Refounded)
+	if number == 0 || number > item.Position.Number {
+		return 0, false
+	}
+	guess, _ := r.ledger.Position(e, number)
+	if !item.FromFarEnd() || item.Attestation.Position != mail.DrainedPosition(guess) {
+		return peer.Outranked, true
+	}
+	verdict := r.atlas.Attested(item.Attestation)
+	if atlas.Missing(verdict) {
+		return peer.Unproved, true
+	}
+	return peer.Outranked, verdict != nil
+}
+
+// absentItem is itemFor for such a claim.
+func (r *Rounds) absentItem(request *Request) (item peer.Item, err error) {
+	item.Box, item.Stream, item.Position = request.Box, request.Stream, request.Position
+	if !r.lacks(r.atlas.Own().Trusted, &item) {
+		return item, mail.ErrUnavailable
+	}
+	return item, nil
+}
