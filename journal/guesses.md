@@ -32,6 +32,7 @@ Checking in the round is easy. The hard part is a guess that is refused. A liar 
 | The destination's word | A restored copy lifts delivered mail past what followed it. |
 | A refuted guess is not `pending` | An abandoned guess holds up every other client for good. |
 | One guess at a time | A copy's lift and its original's later guesses would need a list of lifts in each box. As it is, a later guess proves that the earlier ones stood. |
+| A coordinator shows the guess's earlier certificate | A certified guess that another stream outranks cannot be certified under the next key. Its sender then lifts it past mail that was sent later, which `TestRanksKeepOrderThroughFaults` found. |
 | A member is asked for the last receipt | [WA79](bugs/WA79.md) returns. |
 | The claim that the sender's other mail is read | An abandoned guess stays for ever, and so does the last guess of mail that is [handed back](bugs/LO3.md). |
 
@@ -64,6 +65,7 @@ The poll stays for a message that is submitted while an earlier one awaits its r
 ## What it costs
 
 - A refused guess that must be raised is not accepted while its destination is down. A client pays that once, since its ranks then stay above the others'.
+- A guess that is certified, and not yet accepted, needs its sender again if all who have its certificate fail while another stream outranks it. So the simulator's senders that never send again do not guess.
 - A member's false refusal costs a question, and has that stream poll from then on.
 - A guess that is handed back after both its sections were rolled back waits until the sender's later mail is read, unless the section was refounded.
 

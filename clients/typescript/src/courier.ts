@@ -95,6 +95,11 @@ export class Courier<T> {
     return this.over.signal;
   }
 
+  /** Whether a member has shown a certificate. */
+  get certified(): boolean {
+    return this.accepted;
+  }
+
   /** Whether the section fails with what it has been shown. */
   get failing(): boolean {
     return !this.accepted && this.failures >= witnesses(this.section.verifier.home.roster);

@@ -24,10 +24,11 @@ const (
 
 // guesses reports whether the stream's next message may be a guess.
 //
-// A held message may be signed again by a copy that has only its content, and that copy would know of no guess. A
-// stream's first message asks instead if earlier mail is known to be on its way.
+// A held message may be signed again by a copy that has only its content, and that copy would know of no guess.
+// A sender that never sends again could lift none. A stream's first message asks instead if earlier mail is known to be
+// on its way.
 func (s *Stream) guesses() bool {
-	if s.guessing >= repeating || s.identity.Holds || len(s.queue) > 0 {
+	if s.guessing >= repeating || s.identity.Holds || s.identity.Resend == Once || len(s.queue) > 0 {
 		return false
 	}
 	opens := s.delivered.Number == 0

@@ -93,7 +93,7 @@ func TestGuess(t *testing.T) {
 		forged.Position = same.at
 		for claim, want := range map[*mail.Attestation]int{w.attest(mail.Inbox, &other): 0, forged: 0, w.attest(mail.Inbox, &same): seats - 1} {
 			item := outboxItem(slow, guess, mail.Lift{})
-			item.Attestation = claim
+			item.Clearance = claim
 			if votes := w.votesAmong(w.nodes[:seats], item); votes != want {
 				t.Errorf("%d members vote for it, want %d", votes, want)
 			}
@@ -111,6 +111,21 @@ func TestGuess(t *testing.T) {
 		}
 		w.must("a later guess", w.try(w.guessed(&next, 2*time.Minute)))
 	})
+	for name, wait := range map[string]time.Duration{"Certified": 100 * time.Millisecond, "Accepted": 20 * time.Second} {
+		t.Run("ThatIs"+name+"ArrivesThoughItIsOutrankedAndTheKeyChanges", func(t *testing.T) {
+			w := newNetwork(t, 1)
+			first, second := w.writer(0), w.writer(1)
+			w.pass = dropping[*peer.Certified]()
+			id := w.call(w.nodes[0], call.Send{Messages: w.guessed(&first, 0)})
+			w.run(wait)
+			w.votesAmong(w.nodes[:seats], outboxItem(&second, w.ranked(&second, mail.RankAt(w.now)+mail.RankStep+1).Messages, mail.Lift{}))
+			w.turn(w.nodes[2], core.Leave{})
+			w.run(5 * time.Second)
+			w.pass = nil
+			w.run(30 * time.Second)
+			w.must("the guess", w.outcome(id))
+		})
+	}
 	t.Run("ThatIsOutrankedAfterItsDeliveryIsReleased", func(t *testing.T) {
 		w := newNetwork(t, 1)
 		first, second := w.writer(0), w.writer(1)

@@ -83,10 +83,13 @@ func (c *coordinator) offerPiece(d *pendingDelivery, to quorum.PublicKey) {
 }
 
 // certifyAgain asks for a round for an outbox up to a target, or only for what is certain of that, unless one is under
-// way.
+// way. It stops before a refuted guess.
 func (c *coordinator) certifyAgain(d *pendingDelivery, target mail.Position, onlyCertain bool, dispatch func(*attempt)) {
 	if certain := c.Ledger.Get(mail.Outbox, d.stream).Certain(); onlyCertain && certain.Number < target.Number {
 		target = certain
+	}
+	if last := c.beforeRefuted(d); last.Number < target.Number {
+		target = last
 	}
 	if d.rounds == 0 && target.Number > 0 {
 		c.certify(d, &round.Request{Stream: d.stream, After: target.Number, Position: target, Everyone: true, Takeover: d.state == standby, Probe: !c.Leaders.Leads() && !d.kept}, dispatch)

@@ -12,9 +12,29 @@ import (
 // if the guess was delivered before it was outranked. Otherwise it says when its recipient has read all the sender's
 // other mail, after which the guess can be out of order with nothing.
 
-// beforeRefuted returns the position before an outbox's refuted guess, or its head if it has none.
-func (v *view) beforeRefuted(entry *stream.Entry) mail.Position {
-	guess := v.Ledger.Refuted(entry, v.Atlas.Own().Refounded)
+// clearance returns a certificate that a delivery has for its guess, or nil.
+func (v *view) clearance(d *pendingDelivery) *mail.Attestation {
+	entry := v.Ledger.Get(mail.Outbox, d.stream)
+	for _, a := range []*mail.Attestation{d.certificate, d.shared} {
+		if v.Ledger.Clears(entry, a) {
+			return a
+		}
+	}
+	return nil
+}
+
+// refuted returns the number of a delivery's guess that this node could not have certified, or 0.
+func (v *view) refuted(d *pendingDelivery) uint64 {
+	guess := v.Ledger.Refuted(v.Ledger.Get(mail.Outbox, d.stream), v.Atlas.Own().Refounded)
+	if a := v.clearance(d); guess > 0 && a != nil && v.Atlas.Attested(a) == nil {
+		return 0
+	}
+	return guess
+}
+
+// beforeRefuted returns the position before that guess, or else the outbox's head.
+func (v *view) beforeRefuted(d *pendingDelivery) mail.Position {
+	entry, guess := v.Ledger.Get(mail.Outbox, d.stream), v.refuted(d)
 	if guess == 0 {
 		return entry.Head
 	}
@@ -23,9 +43,9 @@ func (v *view) beforeRefuted(entry *stream.Entry) mail.Position {
 }
 
 // refutedFirst returns the first message that an outbox holds, and reports whether that is a refuted guess.
-func (v *view) refutedFirst(name mail.Stream) (guess mail.Position, refuted bool) {
-	entry := v.Ledger.Get(mail.Outbox, name)
-	if v.Ledger.Refuted(entry, v.Atlas.Own().Refounded) != entry.Released.Number+1 {
+func (v *view) refutedFirst(d *pendingDelivery) (guess mail.Position, refuted bool) {
+	entry := v.Ledger.Get(mail.Outbox, d.stream)
+	if v.refuted(d) != entry.Released.Number+1 {
 		return guess, false
 	}
 	return v.Ledger.Position(entry, entry.Released.Number+1)
@@ -33,7 +53,7 @@ func (v *view) refutedFirst(name mail.Stream) (guess mail.Position, refuted bool
 
 // seekRefuted asks the destination about an outbox that begins with a refuted guess, and reports whether it does.
 func (t *turns) seekRefuted(d *pendingDelivery) bool {
-	guess, refuted := t.refutedFirst(d.stream)
+	guess, refuted := t.refutedFirst(d)
 	if _, lately := t.sought[d.stream]; refuted && !lately && t.sought.add(t.Env, d.stream) {
 		t.AskAgain(d.stream.Recipient, d.stream, mail.DrainedPosition(guess))
 	}
@@ -47,12 +67,15 @@ func (r *Receipts) Drained(from quorum.PublicKey, claim *mail.Attestation) {
 	}
 	r.Trust.Admit(claim.Key, r.Prover(claim.Key, from), func() {
 		d := r.pending.bySlot[stream.SlotOf(mail.Outbox, claim.Stream)]
-		guess, refuted := r.refutedFirst(claim.Stream)
-		if d == nil || d.rounds > 0 || !refuted || claim.Position != mail.DrainedPosition(guess) {
+		if d == nil || d.rounds > 0 {
+			return
+		}
+		guess, refuted := r.refutedFirst(d)
+		if !refuted || claim.Position != mail.DrainedPosition(guess) {
 			return
 		}
 		request := &round.Request{
-			Stream: d.stream, After: guess.Number - 1, Position: guess, Evidence: claim, Everyone: true, Takeover: true,
+			Stream: d.stream, After: guess.Number - 1, Position: guess, Clearance: claim, Everyone: true, Takeover: true,
 		}
 		r.coordinator.certify(d, request, func(at *attempt) { r.coordinator.dispatcher.dispatch(at, nil) })
 	})

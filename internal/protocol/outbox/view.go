@@ -25,13 +25,12 @@ func (v *view) topOf(d *pendingDelivery) mail.SignedRank {
 // reach returns the furthest position of an outbox whose messages can go direct.
 func (v *view) reach(entry *stream.Entry) mail.Position { return v.within(entry, directBytes) }
 
-// within returns the position at which an outbox's messages pass a size, or the last before a refuted guess, or its head.
+// within returns the position at which an outbox's messages pass a size, or its head.
 func (v *view) within(entry *stream.Entry, size int) mail.Position {
-	last := v.beforeRefuted(entry)
 	if entry.Bytes <= int64(size) {
-		return last
+		return entry.Head
 	}
-	run := v.Ledger.First(entry, 0, last.Number, size)
+	run := v.Ledger.First(entry, 0, entry.Head.Number, size)
 	position, _ := v.Ledger.Position(entry, entry.Released.Number+uint64(len(run)))
 	return position
 }

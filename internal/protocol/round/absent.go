@@ -2,7 +2,6 @@ package round
 
 import (
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -23,7 +22,6 @@ func (r *Rounds) lacks(key chain.Trusted, item *peer.Item) bool {
 }
 
 // outranks returns why this node would not sign an outbox's item until its sender has ranked a message anew, if so.
-// A refuted guess is in order after all if the item shows that the recipient has read the sender's other mail.
 func (r *Rounds) outranks(e *stream.Entry, item *peer.Item) (peer.Ground, bool) {
 	if r.ledger.Overtakes(e) {
 		return peer.Outranked, true
@@ -32,13 +30,15 @@ func (r *Rounds) outranks(e *stream.Entry, item *peer.Item) (peer.Ground, bool) 
 	if number == 0 || number > item.Position.Number {
 		return 0, false
 	}
-	guess, _ := r.ledger.Position(e, number)
-	if !item.FromFarEnd() || item.Attestation.Position != mail.DrainedPosition(guess) {
+	if !r.ledger.Clears(e, item.Clearance) {
 		return peer.Outranked, true
 	}
-	verdict := r.atlas.Attested(item.Attestation)
-	if atlas.Missing(verdict) {
+	if r.unprovedOf(item) == item.Clearance {
 		return peer.Unproved, true
+	}
+	verdict := r.atlas.Attested(item.Clearance)
+	if verdict != nil {
+		r.env.Reject("clearance", verdict)
 	}
 	return peer.Outranked, verdict != nil
 }

@@ -70,11 +70,34 @@ func (l *Ledger) Refuted(e *Entry, refounded time.Time) uint64 {
 	return 0
 }
 
-// RefutesRun reports whether a client's run has a guess that would be Refuted.
+// AwaitedGuess returns the number of an outbox's guess that voters have yet to be sure of, or 0.
+func (e *Entry) AwaitedGuess() uint64 {
+	if e.guess.number > e.Certain().Number {
+		return e.guess.number
+	}
+	return 0
+}
+
+// Clears reports whether an attestation, if it is genuine, shows that an outbox's guess is in order as it stands.
+// Either a quorum has certified the guess without a lift, or the recipient has read all the sender's other mail.
+func (l *Ledger) Clears(e *Entry, a *mail.Attestation) bool {
+	number := e.AwaitedGuess()
+	if a == nil || number == 0 || a.Stream != e.Stream {
+		return false
+	}
+	if a.Box == mail.Inbox {
+		guess, _ := l.Position(e, number)
+		return a.Position == mail.DrainedPosition(guess)
+	}
+	return a.Position.Number >= number && a.Lift.Number != number && !a.Provisional && l.Holds(e, a.Position)
+}
+
+// RefutesRun reports whether a client's run brings a guess that would be Refuted. One that the outbox holds already may
+// have a certificate at its coordinator.
 func (l *Ledger) RefutesRun(e *Entry, run []mail.Message, refounded time.Time) bool {
 	first := &run[0] // a guess follows a receipt, and so begins its call
-	latest := mail.IsGuess(first.Rank) && first.Number() >= e.guess.number
-	return latest && l.refutes(e, guess{first.Number(), first.Rank}, refounded)
+	fresh := mail.IsGuess(first.Rank) && first.Number() > e.Head.Number
+	return fresh && l.refutes(e, guess{first.Number(), first.Rank}, refounded)
 }
 
 func (l *Ledger) refutes(e *Entry, g guess, refounded time.Time) bool {
