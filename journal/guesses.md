@@ -32,6 +32,7 @@ Checking in the round is easy. The hard part is a guess that is refused. A liar 
 | The destination's word | A restored copy lifts delivered mail past what followed it. |
 | A refuted guess is not `pending` | An abandoned guess holds up every other client for good. |
 | One guess at a time | A copy's lift and its original's later guesses would need a list of lifts in each box. As it is, a later guess proves that the earlier ones stood. |
+| For a first message, that claim says how far the other streams have come | An abandoned guess passes mail that is accepted, and has not yet arrived. An independent review found that. |
 | A coordinator shows the guess's earlier certificate | A certified guess that another stream outranks cannot be certified under the next key. Its sender then lifts it past mail that was sent later, which `TestRanksKeepOrderThroughFaults` found. |
 | A member is asked for the last receipt | [WA79](bugs/WA79.md) returns. |
 | The claim that the sender's other mail is read | An abandoned guess stays for ever, and so does the last guess of mail that is [handed back](bugs/LO3.md). |

@@ -120,9 +120,15 @@ func AbsentPosition(number, nonce uint64) Position {
 }
 
 // DrainedPosition is that of the same claim about a guess, which adds that the sender's other streams hold no mail.
-// Nobody could name it before the guess was signed. So all mail that the guess must follow has been read.
-func DrainedPosition(guess Position) Position {
-	return lackingPosition(drainedMark, guess.Number, guess.Hash[:])
+// Nobody could name it before the guess was signed. So all mail that had a receipt by then has been read.
+//
+// A stream's first message also follows mail that was only accepted. So its claim says how far the other streams have
+// come, by their sum as in Claim.Others.
+func DrainedPosition(guess Position, others uint64) Position {
+	if guess.Number > 1 {
+		others = 0
+	}
+	return lackingPosition(drainedMark, guess.Number, append(binary.BigEndian.AppendUint64(nil, others), guess.Hash[:]...))
 }
 
 func lackingPosition(mark byte, number uint64, date []byte) Position {
@@ -135,8 +141,10 @@ func lackingPosition(mark byte, number uint64, date []byte) Position {
 // Absent returns the number of an AbsentPosition or a DrainedPosition.
 func (p Position) Absent() (number uint64, ok bool) {
 	number = binary.BigEndian.Uint64(p.Hash[1:])
-	return number, p.Number == 0 && number > 0 && (p.Hash[0] == absentMark || p.Drained())
+	return number, p.Number == 0 && number > 0 && (p.Hash[0] == absentMark || p.Hash[0] == drainedMark)
 }
 
-// Drained reports whether p is a DrainedPosition.
-func (p Position) Drained() bool { return p.Number == 0 && p.Hash[0] == drainedMark }
+// Drained returns the sum in a DrainedPosition.
+func (p Position) Drained() (others uint64, ok bool) {
+	return binary.BigEndian.Uint64(p.Hash[9:]), p.Number == 0 && p.Hash[0] == drainedMark
+}

@@ -22,11 +22,12 @@ var errUnlifted = errors.New("the recipient's section has not said whether it ha
 // lift is the work on a new rank for the first of a stream's queue.
 type lift struct {
 	*Stream
-	scope   *scope
-	guess   mail.Position
-	covered uint64 // the last message that was submitted before the section was asked
-	least   uint64 // the rank to follow, if no other is as high
-	called  []*member
+	scope    *scope
+	guess    mail.Position
+	covered  uint64 // the last message that was submitted before the section was asked
+	least    uint64 // the rank to follow, if no other is as high
+	question *scope // to the destination
+	called   []*member
 }
 
 // startLift goes on once a quorum has given the highest rank of the sender's other mail.
@@ -40,11 +41,38 @@ func (s *Stream) startLift(above, covered uint64) {
 	if s.m.rollbacks > 0 || s.m.trust.awaitsHandIn() != nil {
 		above = max(above, s.identity.history.tick(s.m.now)) // mail that the section has lost may yet return
 	}
+	if s.guessing == repeating && l.guess.Number > 1 {
+		l.askForEarlierLift(above)
+	} else {
+		l.follow(above)
+	}
+}
+
+// askForEarlierLift is for another client's message. If its stream has a lift, the message was no guess, and a further
+// lift would displace that one.
+func (l *lift) askForEarlierLift(above uint64) {
+	l.askDestination(l.guess.Number-1, func(v *verified) {
+		if v.answer.Attestation.Lift.Number == 0 {
+			l.follow(above)
+			return
+		}
+		l.end()
+		l.guessing, l.unranked = hasLifted, true
+		l.m.sender.changed(l.Stream)
+	})
+}
+
+func (l *lift) follow(above uint64) {
 	if above >= l.least {
 		l.announce(mail.LiftAbove(mail.Ceiling(above)))
-		return
+	} else {
+		l.keepRank()
 	}
-	l.keepRank()
+}
+
+// signIfAbsent signs a rank once the destination lacks the message.
+func (l *lift) signIfAbsent(rank uint64) {
+	l.askDestination(l.guess.Number, func(*verified) { l.sign(rank) })
 }
 
 // keepRank ends a lift that follows no other mail. A guess that is merely signed again is in order, whatever became of it.
@@ -53,7 +81,7 @@ func (l *lift) keepRank() {
 	if l.least == l.queue[0].Message.Rank {
 		l.sign(rank)
 	} else {
-		l.askDestination(rank)
+		l.signIfAbsent(rank)
 	}
 }
 
@@ -81,18 +109,24 @@ func (l *lift) announce(rank uint64) {
 		if needless {
 			l.keepRank()
 		} else {
-			l.askDestination(rank)
+			l.signIfAbsent(rank)
 		}
 	}).ranks = l.Stream
 }
 
-// askDestination has one member after another fetch the message's receipt, or the claim that the message is absent.
-func (l *lift) askDestination(rank uint64) {
+// askDestination has one member after another fetch the receipt for a number, or the claim that it is absent.
+// It goes on with that answer, unless the answer is the receipt of the message itself, which ends the lift.
+func (l *lift) askDestination(number uint64, then func(*verified)) {
+	l.question, l.called = &scope{parent: l.scope}, nil
+	l.askNext(number, then)
+}
+
+func (l *lift) askNext(number uint64, then func(*verified)) {
 	m := l.m
 	again := func() {
-		m.set(new(timer.Timer), l.scope, m.backoff(len(l.called)), func() { l.askDestination(rank) })
+		m.set(new(timer.Timer), l.question, m.backoff(len(l.called)), func() { l.askNext(number, then) })
 	}
-	m.section.pick(l.scope, func(to *member) bool { return slices.Contains(l.called, to) }, func(to *member, err error) {
+	m.section.pick(l.question, func(to *member) bool { return slices.Contains(l.called, to) }, func(to *member, err error) {
 		if err != nil {
 			l.called = l.called[:min(len(l.called), 1)]
 			again()
@@ -100,22 +134,21 @@ func (l *lift) askDestination(rank uint64) {
 		}
 		l.called = append(l.called, to)
 		request := call.Receipt{
-			Stream: l.name, Number: l.guess.Number, Absent: m.rand.Uint64() | 1,
+			Stream: l.name, Number: number, Absent: m.rand.Uint64() | 1,
 			Known: m.trust.knownOf(l.name.Recipient), Pass: m.pass(l.identity, to.Key),
 		}
 		// A slow answer still counts, so its call stays open beside the next.
-		next := new(timer.Timer)
-		m.set(next, l.scope, min(answerTime*2<<min(len(l.called)/nearCalls, 3), laterWait), again)
-		ask(m, l.scope, to, request, leastWait, func(answer call.Delivered, err error) {
+		m.set(new(timer.Timer), l.question, min(answerTime*2<<min(len(l.called)/nearCalls, 3), laterWait), again)
+		ask(m, l.question, to, request, leastWait, func(answer call.Delivered, err error) {
 			if err == nil {
-				l.takeAnswer(to, &request, answer, rank)
+				l.takeAnswer(to, &request, answer, then)
 			}
 		})
 	})
 }
 
-// takeAnswer ends the lift if a member's answer is good.
-func (l *lift) takeAnswer(from *member, request *call.Receipt, answer call.Delivered, rank uint64) {
+// takeAnswer ends the question if a member's answer is good.
+func (l *lift) takeAnswer(from *member, request *call.Receipt, answer call.Delivered, then func(*verified)) {
 	c := &claim{from: from, box: mail.Inbox, number: request.Number, answer: answer}
 	a := &answer.Attestation
 	absent := a.Position == mail.AbsentPosition(request.Number, request.Absent)
@@ -123,11 +156,12 @@ func (l *lift) takeAnswer(from *member, request *call.Receipt, answer call.Deliv
 		l.m.section.fault(from, l.m.judge(from, errOtherClaim))
 		return
 	}
-	l.prove(l.scope, c, func(v *verified, _ error) {
+	l.prove(l.question, c, func(v *verified, _ error) {
 		switch {
 		case v == nil:
-		case absent:
-			l.sign(rank)
+		case a.Position.Number < l.guess.Number:
+			l.m.end(l.question)
+			then(v)
 		default:
 			l.end()
 			l.record(v)

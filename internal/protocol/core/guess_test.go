@@ -88,7 +88,8 @@ func TestGuess(t *testing.T) {
 	t.Run("IsNotClearedByAnotherOrAForgedClaim", func(t *testing.T) {
 		w, _, slow, guess := outrankedGuess(t)
 		other, same := *slow, *slow
-		other.at, same.at = mail.DrainedPosition(mail.Position{Number: 1}), mail.DrainedPosition(slow.at)
+		others := stream.Open(w.Network, w.nodes[0].store).Others(w.box(w.nodes[0], mail.Outbox, slow))
+		other.at, same.at = mail.DrainedPosition(mail.Position{Number: 1}, others), mail.DrainedPosition(slow.at, others)
 		forged := w.attest(mail.Inbox, &other)
 		forged.Position = same.at
 		for claim, want := range map[*mail.Attestation]int{w.attest(mail.Inbox, &other): 0, forged: 0, w.attest(mail.Inbox, &same): seats - 1} {
@@ -97,6 +98,24 @@ func TestGuess(t *testing.T) {
 			if votes := w.votesAmong(w.nodes[:seats], item); votes != want {
 				t.Errorf("%d members vote for it, want %d", votes, want)
 			}
+		}
+	})
+	t.Run("ThatIsAbandonedArrivesOnceTheOtherMailIsRead", func(t *testing.T) {
+		w, erin, sender := newNetwork(t, 1), application("erin", 3), application("sender", 0)
+		fast, slow := w.from(sender, erin, "a"), w.from(sender, erin, "b")
+		w.pass = dropping[*peer.Certified]()
+		w.call(w.nodes[0], call.Send{Messages: w.guessed(fast, time.Minute)})
+		w.run(20 * time.Second)
+		w.votesAmong(w.nodes[:seats], outboxItem(slow, w.guessed(slow, 0), mail.Lift{}))
+		for _, step := range []func(){func() {}, func() { w.pass = nil }} { // the other is accepted, and then delivered
+			step()
+			if w.run(time.Minute); w.box(w.nodes[0], mail.Outbox, slow).Certain().Number > 0 || w.recordedAt(w.nodes[seats:], slow) > 0 {
+				t.Fatal("it has passed mail that is unread")
+			}
+		}
+		w.acknowledge(erin, fast)
+		if w.run(2 * time.Minute); w.recordedAt(w.nodes[seats:], slow) < seats {
+			t.Error("it has not arrived")
 		}
 	})
 	t.Run("ThatIsAbandonedHoldsUpNoOtherClient", func(t *testing.T) {
@@ -245,7 +264,7 @@ func TestGuessesThatAreHandedBack(t *testing.T) {
 	if w.run(time.Minute); w.box(far, mail.Inbox, lost).Head.Number != 2 {
 		t.Errorf("while the later letter is unread, %d letters have come back", w.box(far, mail.Inbox, lost).Head.Number)
 	}
-	item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: lost.stream}, Position: mail.DrainedPosition(lost.at)}
+	item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: lost.stream}, Position: mail.DrainedPosition(lost.at, 0)}
 	if votes := w.votesAmong(w.nodes[seats:], item); votes > 0 {
 		t.Errorf("%d members say that it is read", votes)
 	}

@@ -53,9 +53,10 @@ func (v *view) refutedFirst(d *pendingDelivery) (guess mail.Position, refuted bo
 
 // seekRefuted asks the destination about an outbox that begins with a refuted guess, and reports whether it does.
 func (t *turns) seekRefuted(d *pendingDelivery) bool {
-	guess, refuted := t.refutedFirst(d)
+	_, refuted := t.refutedFirst(d)
 	if _, lately := t.sought[d.stream]; refuted && !lately && t.sought.add(t.Env, d.stream) {
-		t.AskAgain(d.stream.Recipient, d.stream, mail.DrainedPosition(guess))
+		drained, _ := t.Ledger.Drained(t.Ledger.Get(mail.Outbox, d.stream))
+		t.AskAgain(d.stream.Recipient, d.stream, drained)
 	}
 	return refuted
 }
@@ -71,7 +72,7 @@ func (r *Receipts) Drained(from quorum.PublicKey, claim *mail.Attestation) {
 			return
 		}
 		guess, refuted := r.refutedFirst(d)
-		if !refuted || claim.Position != mail.DrainedPosition(guess) {
+		if !refuted || !r.Ledger.Clears(r.Ledger.Get(mail.Outbox, d.stream), claim) {
 			return
 		}
 		request := &round.Request{

@@ -15,8 +15,11 @@ func (r *Rounds) lacks(key chain.Trusted, item *peer.Item) bool {
 	plain := mail.Claim{Box: mail.Inbox, Stream: item.Stream, Position: item.Position}
 	inbox := r.ledger.Sequels.Furthest(item.Stream)
 	reached := inbox.Stream.Base.Number + inbox.Head.Number
-	if item.Position.Drained() && r.space.Others(r.ledger.Get(mail.Inbox, item.Stream)) != 0 {
-		return false
+	if others, drained := item.Position.Drained(); drained {
+		heads, unread := r.space.Beside(r.ledger.Get(mail.Inbox, item.Stream))
+		if unread || number == 1 && heads != others {
+			return false
+		}
 	}
 	return item.Claim() == plain && key.Prefix.Contains(item.Stream.Recipient) && reached < number
 }

@@ -7,11 +7,16 @@ import (
 
 // Others sums up the heads of the other inboxes from one inbox's sender. It is 0 if none of those holds mail.
 func (a *Accounts) Others(e *stream.Entry) uint64 {
-	pair := a.pairs[nameOf(a, pairOf(&e.Stream))]
-	if pair.unread <= e.Bytes {
-		return 0
+	if heads, unread := a.Beside(e); unread {
+		return heads
 	}
-	return pair.heads ^ stream.Share(&e.Stream, e.Head.Number)
+	return 0
+}
+
+// Beside returns that sum in any case, and whether any of those inboxes holds mail.
+func (a *Accounts) Beside(e *stream.Entry) (heads uint64, unread bool) {
+	pair := a.pairs[nameOf(a, pairOf(&e.Stream))]
+	return pair.heads ^ stream.Share(&e.Stream, e.Head.Number), pair.unread > e.Bytes
 }
 
 // Untouched returns the lowest Serial from which on no stream to a recipient has an acknowledgement, of any device.

@@ -88,7 +88,7 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 			if held, ok := l.Bodies.position(e, m.Number()); ok && held != m.Position(l.net) {
 				return mail.ErrConflict
 			}
-			if err := l.liftHeld(e, m); err != nil {
+			if err := l.liftHeld(slot, e, m); err != nil {
 				return err
 			}
 			continue
@@ -120,14 +120,16 @@ func (e *Entry) noteRank(m *mail.Message, position mail.Position) {
 	}
 }
 
-// liftHeld takes the lift of a message that an outbox has already, if it comes with a new one.
-func (l *Ledger) liftHeld(e *Entry, m *mail.Message) error {
+// liftHeld takes the lift of a message that an outbox has already, if it comes with a new one. The body is
+// replaced too, so that the lift also reaches a sequel, whose claims carry none.
+func (l *Ledger) liftHeld(slot Slot, e *Entry, m *mail.Message) error {
 	known := e.Lift.Number > m.Number() || e.Lift.Number == m.Number() && e.Lift.Rank >= m.Rank
 	if !mail.IsLift(m.Rank) || known || m.Number() <= e.Released.Number {
 		return nil
 	}
 	position, err := l.Signatures.Check(m)
 	if err == nil {
+		l.Bodies.put(slot, position, m)
 		e.noteRank(m, position)
 	}
 	return err

@@ -78,6 +78,14 @@ func (e *Entry) AwaitedGuess() uint64 {
 	return 0
 }
 
+// Drained returns the position of the claim that would clear an outbox's guess. There is none for a stream's first
+// message while other streams await receipts.
+func (l *Ledger) Drained(e *Entry) (position mail.Position, settled bool) {
+	guess, _ := l.Position(e, e.AwaitedGuess())
+	others := l.Others(e)
+	return mail.DrainedPosition(guess, others), guess.Number > 1 || others != mail.Unsettled
+}
+
 // Clears reports whether an attestation, if it is genuine, shows that an outbox's guess is in order as it stands.
 // Either a quorum has certified the guess without a lift, or the recipient has read all the sender's other mail.
 func (l *Ledger) Clears(e *Entry, a *mail.Attestation) bool {
@@ -86,8 +94,8 @@ func (l *Ledger) Clears(e *Entry, a *mail.Attestation) bool {
 		return false
 	}
 	if a.Box == mail.Inbox {
-		guess, _ := l.Position(e, number)
-		return a.Position == mail.DrainedPosition(guess)
+		drained, settled := l.Drained(e)
+		return settled && a.Position == drained
 	}
 	return a.Position.Number >= number && a.Lift.Number != number && !a.Provisional && l.Holds(e, a.Position)
 }
