@@ -43,11 +43,20 @@ func (v *Verifier) add(source any, now time.Time, proof *Proof, start *address.A
 		u.take(now, p)
 		u.markTips(source, now, p)
 	}
-	u.finish(now.Add(-v.network.Params.Lifetime))
+	heads, err := u.conclude(now)
+	if err != nil {
+		return heads, err
+	}
+	return heads, v.lacks(now, p)
+}
+
+// conclude finishes an update that a proof has made, and returns the new heads with any fork that it has met.
+func (u *update) conclude(now time.Time) ([]Trusted, error) {
+	u.finish(now.Add(-u.network.Params.Lifetime))
 	if u.fork != nil {
 		return u.newHeads(), u.fork
 	}
-	return u.newHeads(), v.lacks(now, p)
+	return u.newHeads(), nil
 }
 
 func (r *records) accepted(id quorum.Hash) bool { return r.has(keyShelf, id) }

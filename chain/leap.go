@@ -88,11 +88,7 @@ func (v *Verifier) Leap(now time.Time, leap *Leap, trail []Vouch) ([]Trusted, er
 	}
 	u := v.newUpdate()
 	u.leap(now, key, p)
-	u.finish(now.Add(-v.network.Params.Lifetime))
-	if u.fork != nil {
-		return u.newHeads(), u.fork
-	}
-	return u.newHeads(), nil
+	return u.conclude(now)
 }
 
 // checkLeap returns the page of a leap's first links, if the leap is to be taken. It changes nothing.
@@ -104,9 +100,9 @@ func (v *Verifier) checkLeap(now time.Time, key Trusted, leap *Leap, trail []Vou
 	if !lands {
 		return nil, v.missing(now, key.Ref, true)
 	}
-	word := v.network.Sufficient(now, leap.Inclusions)
-	if word == nil {
-		return nil, v.missing(now, key.Ref, true) // An honest prover's clock or revision may differ.
+	word, err := v.word(now, key.Ref, leap.Inclusions)
+	if err != nil {
+		return nil, err
 	}
 	var links []Link
 	for _, start := range leap.Starts {
@@ -114,9 +110,6 @@ func (v *Verifier) checkLeap(now time.Time, key Trusted, leap *Leap, trail []Vou
 			return nil, fmt.Errorf("%w: the leap to key %v has a false path", ErrInvalid, key.Ref)
 		}
 		links = append(links, start.Link)
-	}
-	if slices.ContainsFunc(word, func(in Inclusion) bool { return !in.Includes(v.network, key.Ref) }) {
-		return nil, fmt.Errorf("%w: the leap to key %v has a false root", ErrInvalid, key.Ref)
 	}
 	if err := v.CheckTrail(now, key.Ref, trail); err != nil {
 		return nil, err

@@ -91,8 +91,37 @@ func BenchmarkLeap(b *testing.B) {
 	}
 }
 
+// BenchmarkNextLink is what it costs a member to take one link of a distant section, as it does to renew the table.
+func BenchmarkNextLink(b *testing.B) {
+	l := newLeaper(b, 1)
+	links, _ := l.prover.Prove(l.key.Ref, l.known)
+	links.Links[0].Certificate = l.builder.CertifyJointly(l.key.Roster, l.key.Roster.Quorum(), l.key.Origins[0])
+	b.Run("trail", func(b *testing.B) {
+		proof := &chain.Proof{Links: links.Links, Trail: l.trail}
+		l.repeat(b, len(wire.Encode(proof)), func(v *chain.Verifier) ([]chain.Trusted, error) { return v.Add(l.builder.Now, proof) })
+	})
+	b.Run("signed roots", func(b *testing.B) {
+		l.repeat(b, len(wire.Encode(&links))+2*len(wire.Encode(&l.inclusions[0])), func(v *chain.Verifier) ([]chain.Trusted, error) {
+			_, _ = v.Add(l.builder.Now, &links) // which leaves the key unproved
+			return v.ConfirmIncluded(l.builder.Now, l.key.Ref, l.inclusions)
+		})
+	})
+}
+
 func (l *leaper) verify(b *testing.B) {
 	data := l.prove()
+	l.repeat(b, len(data), func(v *chain.Verifier) ([]chain.Trusted, error) {
+		var leap chain.Leap
+		var proof chain.Proof
+		if err := wire.Decode(data, wire.Func(func(c *wire.Coder) { leap.Code(c); proof.Code(c) })); err != nil {
+			return nil, err
+		}
+		return v.Leap(l.builder.Now, &leap, proof.Trail)
+	})
+}
+
+// repeat times a way of bringing a fresh copy of the member to the key.
+func (l *leaper) repeat(b *testing.B, bytes int, catchUp func(*chain.Verifier) ([]chain.Trusted, error)) {
 	for b.Loop() {
 		b.StopTimer()
 		n, err := chain.NewNetwork(l.builder.Network.Charter, quorum.Ed25519())
@@ -105,13 +134,9 @@ func (l *leaper) verify(b *testing.B) {
 		}
 		v.Follow(home, chain.Neighbourhood)
 		b.StartTimer()
-		var leap chain.Leap
-		var proof chain.Proof
-		if err := wire.Decode(data, wire.Func(func(c *wire.Coder) { leap.Code(c); proof.Code(c) })); err != nil {
-			b.Fatal(err)
-		}
-		if heads, err := v.Leap(l.builder.Now, &leap, proof.Trail); len(heads) == 0 {
+		if heads, err := catchUp(v); len(heads) == 0 {
 			b.Fatal(err)
 		}
 	}
+	b.ReportMetric(float64(bytes), "bytes")
 }

@@ -48,6 +48,7 @@ type Atlas struct {
 	*chain.Verifier
 	// Table is the keys that the node's section has agreed on.
 	Table *table.Table
+	Leaps *Leaps
 	env   *env.Env
 
 	home       address.Address
@@ -58,7 +59,6 @@ type Atlas struct {
 
 	seat
 	evidence
-	leaping
 
 	changed bool
 	listed  bool
@@ -87,6 +87,7 @@ func Open(e *env.Env) (*Atlas, error) {
 	e.Counters.Rivals, a.refused = uint64(len(verifier.Rivals())), verifier.RivalRevisions()
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
 	a.evidence.open(e.Store)
+	a.Leaps = &Leaps{atlas: a, env: e}
 	return a, nil
 }
 
@@ -216,7 +217,7 @@ func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 	counters.Proofs++
 	counters.ProofBytes += uint64(len(wire.Encode(proof)))
 	if trimmed := a.Trim(a.env.Now, proof); trimmed != proof {
-		a.noteTrimmed(proof.Links)
+		a.Leaps.noteTrimmed(proof.Links)
 		proof = trimmed
 	}
 	repeated, _ := a.Sift(proof.Links)
@@ -228,22 +229,22 @@ func (a *Atlas) Learn(proof *chain.Proof) (news bool) {
 func (a *Atlas) Accept(proof *chain.Proof) (news bool) {
 	yields := a.yields(proof)
 	heads, err := a.add(proof)
-	var fork *chain.ForkError
-	switch {
-	case errors.As(err, &fork):
-		a.noteVerdict(fork)
-	case errors.Is(err, chain.ErrInvalid):
-		a.env.Reject("proof", err)
+	a.judged("proof", err)
+	if errors.Is(err, chain.ErrInvalid) {
 		return false
 	}
 	heads = append(heads, a.exhume(proof.Checkpoint)...)
 	a.keepWarrant(heads, proof)
 	halves := slices.ContainsFunc(proof.Links, func(link chain.Link) bool { return link.Kind.Merges() })
 	_, sealed := a.Successor(a.signing) // a half that had to wait may be accepted with any proof
-	if halves || sealed || a.yields(proof) != yields || !slices.EqualFunc(a.followed, a.Followed(), func(x, y chain.Trusted) bool { return x.Ref == y.Ref }) {
+	if halves || sealed || a.yields(proof) != yields || a.followedMoved() {
 		a.refresh()
 	}
 	return len(heads) > 0
+}
+
+func (a *Atlas) followedMoved() bool {
+	return !slices.EqualFunc(a.followed, a.Followed(), func(x, y chain.Trusted) bool { return x.Ref == y.Ref })
 }
 
 // yields counts the neighbours that have yielded, if a proof has a checkpoint. That may confirm a yield which came earlier, and makes no key.
@@ -318,6 +319,16 @@ func (a *Atlas) Revise(revisions []chain.Revision) error {
 
 // RivalRevisions returns those that the node has refused, by number. The caller must not change them.
 func (a *Atlas) RivalRevisions() []chain.Revision { return a.refused }
+
+// judged reports a fork or an invalid proof.
+func (a *Atlas) judged(what string, verdict error) {
+	var fork *chain.ForkError
+	if errors.As(verdict, &fork) {
+		a.noteVerdict(fork)
+	} else if errors.Is(verdict, chain.ErrInvalid) {
+		a.env.Reject(what, verdict)
+	}
+}
 
 // noteVerdict tells the operator of a fork.
 func (a *Atlas) noteVerdict(fork *chain.ForkError) {

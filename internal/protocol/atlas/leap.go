@@ -1,18 +1,19 @@
 package atlas
 
 import (
-	"errors"
 	"maps"
+	"slices"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 const (
-	// maxLeaps bounds the leaps that are kept for the other members, to about 2 MB. It covers those that a node
-	// fetches at once.
+	// maxLeaps bounds the leaps and inclusions that are kept for the other members, to about 2 MB. It covers those
+	// that a node fetches at once.
 	maxLeaps = 256
 	// maxSkipped bounds the branches that wait to be shown to their sections.
 	maxSkipped = 16
@@ -24,69 +25,104 @@ type Skipped struct {
 	Links   []chain.Link
 }
 
-// leaping is what the node keeps in memory of its leaps.
-type leaping struct {
-	leaps   map[quorum.Hash]*chain.Leap // by their keys
+// Leaps takes keys on the anchors' word, and keeps that word in memory for the other members.
+type Leaps struct {
+	atlas   *Atlas
+	env     *env.Env
+	leaps   map[quorum.Hash]*chain.Leap // by their keys; one without starts has only the anchors' word for a key that was walked to
 	skipped []Skipped                   // see NewSkipped
 }
 
-// WouldLeap reports whether the node would take a leap to a key under a prefix. An anchor checks every link.
-func (a *Atlas) WouldLeap(p address.Prefix) bool { return !a.Anchor() && a.MayLeap(a.env.Now, p) }
+// Wanted reports whether the node would take a leap to a key under a prefix. An anchor checks every link, and
+// a node in no section can get no trail.
+func (l *Leaps) Wanted(p address.Prefix) bool {
+	return !l.atlas.Anchor() && l.atlas.Settled() && l.atlas.MayLeap(l.env.Now, p)
+}
 
-// TakeLeap takes a leap from a peer, with the trail to its key, and reports whether it made that key trusted.
-func (a *Atlas) TakeLeap(leap *chain.Leap, trail []chain.Vouch) (news bool) {
-	proof, counters := &chain.Proof{Trail: trail}, &a.env.Counters
+// Take takes a leap from a peer, with the trail to its key, and reports whether it made that key trusted.
+func (l *Leaps) Take(leap *chain.Leap, trail []chain.Vouch) (news bool) {
+	proof, counters := &chain.Proof{Trail: trail}, &l.env.Counters
 	counters.Proofs++
 	counters.ProofBytes += uint64(len(wire.Encode(leap)) + len(wire.Encode(proof)))
-	key := leap.Key.Ref(a.env.Net)
-	if !a.WouldLeap(key.Prefix) {
+	key := leap.Key.Ref(l.env.Net)
+	if !l.Wanted(key.Prefix) {
 		return false
 	}
 	var from []chain.Ref
-	for _, head := range a.Heads(key.Prefix) {
+	for _, head := range l.atlas.Heads(key.Prefix) {
 		from = append(from, head.Ref)
 	}
-	heads, err := a.Leap(a.env.Now, leap, trail)
-	var fork *chain.ForkError
-	if errors.As(err, &fork) {
-		a.noteVerdict(fork)
-	} else if errors.Is(err, chain.ErrInvalid) {
-		a.env.Reject("leap", err)
+	heads, err := l.atlas.Leap(l.env.Now, leap, trail)
+	l.atlas.judged("leap", err)
+	if _, sealed := l.atlas.Successor(l.atlas.signing); sealed || l.atlas.followedMoved() {
+		l.atlas.refresh() // A link that had to wait may be accepted with any proof.
 	}
-	if len(heads) == 0 || !a.Counts(key) {
+	if len(heads) == 0 || !l.atlas.Counts(key) {
 		return false
 	}
 	counters.Links += uint64(len(from))
-	a.keepWarrant(heads, proof)
-	a.keepLeap(key, leap, from)
-	for _, branch := range a.Branches(key.Prefix) {
-		a.NoteSkipped(key.Prefix.First(), branch)
+	l.atlas.keepWarrant(heads, proof)
+	l.keep(key, leap, from)
+	for _, branch := range l.atlas.Branches(key.Prefix) {
+		l.NoteSkipped(key.Prefix.First(), branch)
 	}
 	return true
 }
 
-// keepLeap keeps the part of a leap that the node has checked.
-func (a *Atlas) keepLeap(key chain.Ref, leap *chain.Leap, from []chain.Ref) {
-	checked, _ := leap.From(from)
-	checked.Inclusions = a.env.Net.Sufficient(a.env.Now, leap.Inclusions)
-	maps.DeleteFunc(a.leaps, func(_ quorum.Hash, old *chain.Leap) bool { return !a.current(old) })
-	if a.leaps == nil || len(a.leaps) == maxLeaps {
-		a.leaps = map[quorum.Hash]*chain.Leap{}
+// TakeInclusions takes the anchors' word for a key whose links have come, and reports whether it made that key
+// trusted. An anchor takes none, since its own word must rest on a trail.
+func (l *Leaps) TakeInclusions(key chain.Ref, inclusions []chain.Inclusion) (news bool) {
+	for i := range inclusions {
+		l.env.Counters.ProofBytes += uint64(len(wire.Encode(&inclusions[i])))
 	}
-	a.leaps[key.ID] = checked
+	if !l.MayInclude(key.Prefix) {
+		return false
+	}
+	heads, err := l.atlas.ConfirmIncluded(l.env.Now, key, inclusions)
+	l.atlas.judged("inclusions", err)
+	if len(heads) == 0 || !l.atlas.Counts(key) {
+		return false
+	}
+	l.keep(key, &chain.Leap{Inclusions: inclusions}, nil)
+	return true
 }
 
-func (a *Atlas) current(leap *chain.Leap) bool {
-	return a.env.Net.Sufficient(a.env.Now, leap.Inclusions) != nil
+// MayInclude reports whether the node would take the anchors' word in place of a trail to a key under a prefix. It
+// has a way of its own to each section that it follows.
+func (l *Leaps) MayInclude(p address.Prefix) bool {
+	return !l.atlas.Anchor() && !slices.ContainsFunc(l.atlas.followed, func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) })
 }
 
-// PassLeap returns the leap that the node has taken to a head, if that would serve a verifier, or else nil.
-func (a *Atlas) PassLeap(head chain.Trusted, known chain.Known) *chain.Leap {
-	leap, taken := a.leaps[head.Ref.ID]
-	if !taken || !a.current(leap) {
+// PassInclusions returns the anchors' word on which the node has taken a key, if that still counts.
+func (l *Leaps) PassInclusions(key chain.Ref) []chain.Inclusion {
+	if leap, taken := l.leaps[key.ID]; taken {
+		return l.env.Net.Sufficient(l.env.Now, leap.Inclusions)
+	}
+	return nil
+}
+
+// keep keeps the part of a leap that the node has checked.
+func (l *Leaps) keep(key chain.Ref, leap *chain.Leap, from []chain.Ref) {
+	checked, _ := leap.From(from)
+	checked.Inclusions = l.env.Net.Sufficient(l.env.Now, leap.Inclusions)
+	maps.DeleteFunc(l.leaps, func(_ quorum.Hash, old *chain.Leap) bool { return !l.current(old) })
+	if l.leaps == nil || len(l.leaps) == maxLeaps {
+		l.leaps = map[quorum.Hash]*chain.Leap{}
+	}
+	l.leaps[key.ID] = checked
+}
+
+func (l *Leaps) current(leap *chain.Leap) bool {
+	return l.env.Net.Sufficient(l.env.Now, leap.Inclusions) != nil
+}
+
+// Pass returns the leap that the node has taken to a head, if that would serve a verifier, or else nil.
+func (l *Leaps) Pass(head chain.Trusted, known chain.Known) *chain.Leap {
+	leap, taken := l.leaps[head.Ref.ID]
+	if !taken || !l.current(leap) {
 		return nil
 	}
-	from, far := a.LeapHeads(a.env.Now, head, known)
+	from, far := l.atlas.LeapHeads(l.env.Now, head, known)
 	if !far {
 		return nil
 	}
@@ -96,29 +132,29 @@ func (a *Atlas) PassLeap(head chain.Trusted, known chain.Known) *chain.Leap {
 
 // NoteSkipped takes links that have not led to a key at an address, in case they fork the line that the node has
 // leapt along there.
-func (a *Atlas) NoteSkipped(at address.Address, links []chain.Link) {
-	if len(a.skipped) == maxSkipped {
+func (l *Leaps) NoteSkipped(at address.Address, links []chain.Link) {
+	if len(l.skipped) == maxSkipped {
 		return
 	}
-	if branch := a.Skipped(at, links); len(branch) > 0 {
-		a.skipped, a.changed = append(a.skipped, Skipped{a.Head(at).Prefix, branch}), true
+	if branch := l.atlas.Skipped(at, links); len(branch) > 0 {
+		l.skipped, l.atlas.changed = append(l.skipped, Skipped{l.atlas.Head(at).Prefix, branch}), true
 	}
 }
 
 // noteTrimmed is NoteSkipped for links that were not worth checking, if the first of them says which section's they are.
-func (a *Atlas) noteTrimmed(links []chain.Link) {
-	_, rest := a.Sift(links)
+func (l *Leaps) noteTrimmed(links []chain.Link) {
+	_, rest := l.atlas.Sift(links)
 	if len(rest) == 0 {
 		return
 	}
-	if parent, accepted := a.Lookup(rest[0].Parent); accepted {
-		a.NoteSkipped(parent.Prefix.First(), rest)
+	if parent, accepted := l.atlas.Lookup(rest[0].Parent); accepted {
+		l.NoteSkipped(parent.Prefix.First(), rest)
 	}
 }
 
 // NewSkipped returns, once, the branches that only their own sections can judge.
-func (a *Atlas) NewSkipped() []Skipped {
-	skipped := a.skipped
-	a.skipped = nil
+func (l *Leaps) NewSkipped() []Skipped {
+	skipped := l.skipped
+	l.skipped = nil
 	return skipped
 }

@@ -156,6 +156,19 @@ func TestLeap(t *testing.T) {
 			}
 		}
 	})
+	t.Run("NoMemberFetchesTheLinksForAFellowThatWouldLeap", func(t *testing.T) {
+		w, stale, _, far := leapNetwork(t)
+		w.deliver(0)
+		w.start(stale[0]) // It keeps the key, and forgets its leap.
+		w.run(3 * time.Second)
+		former := w.genesis.Sections[0].Former().Ref(w.Network)
+		known := chain.Known{Scope: former.Prefix, Heads: []chain.Ref{former}}
+		w.tell(stale[0], stale[1].Key, &peer.Ask{Address: far.Prefix.First(), Known: known, Leap: true, Forward: true})
+		w.run(5 * time.Second)
+		if _, leapt := w.reopen(stale[0]).Leapt(far.Ref); !leapt {
+			t.Error("it has fetched the links")
+		}
+	})
 	t.Run("AnAnchorWalks", func(t *testing.T) {
 		const anchor = 3 * seats
 		w := newAlteredNetwork(t, 2, func(config *genesis.Config) {
@@ -173,6 +186,43 @@ func TestLeap(t *testing.T) {
 			t.Error("its word does not cover the links that it has walked")
 		}
 	})
+}
+
+// The section across from the first renews its entry for that one, which others have been asking about too.
+func TestTheAnchorsWordSparesTheTrailsThatRenewTheTable(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 2)
+	asker, across := w.nodes[seats], w.nodes[3*seats:]
+	var word, trails int
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		tell, direct := m.(*peer.Tell)
+		if answer, ok := m.(*peer.Answer); ok {
+			if tell, ok = peer.DecodeAs[*peer.Tell](answer.Body); ok {
+				tell.Proof.Trail = answer.Trail
+			}
+		}
+		if (direct || tell != nil) && among(across, to) && tell.Key.Prefix.Contains(w.nodes[0].Address) {
+			word, trails = word+min(len(tell.Inclusions), 1), trails+min(len(tell.Proof.Trail), 1)
+		}
+		return true
+	}
+	founded := w.genesis.Sections[0].Key
+	renewed := func(n *node) bool {
+		entry, _ := w.reopen(n).Table.At(w.nodes[0].Address)
+		return entry.Generation > founded.Generation
+	}
+	for salt := uint64(1); !renewed(across[0]); salt++ {
+		ask := &peer.Ask{Address: w.nodes[0].Address, Known: chain.Known{Scope: founded.Prefix}, Inclusions: true}
+		for _, n := range w.nodes[:seats] {
+			w.send(asker.Key, n.Key, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(ask)}, To: ask.Address, Salt: salt, Hops: 1})
+		}
+		if w.run(30 * time.Second); !founded.Live(w.Network, w.now) {
+			t.Fatal("the entry has expired")
+		}
+	}
+	if word < seats-1 || trails > 0 {
+		t.Errorf("its members got the anchors' word %d times, and %d trails", word, trails)
+	}
 }
 
 // The false branch has one link. Its parent is the key that the stale section holds, or the next, or lies half way.

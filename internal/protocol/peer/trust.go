@@ -77,6 +77,7 @@ type Ask struct {
 	Long       bool        // the asker would have several pages at once
 	Brief      bool        // the asker is a fellow member, and will try an abridged trail and a key from the table
 	Leap       bool        // the asker would take a leap in place of the links
+	Inclusions bool        // the asker needs no trail if it gets the anchors' word, since no client waits for the key
 }
 
 // Code implements the canonical encoding.
@@ -92,6 +93,7 @@ func (m *Ask) Code(c *wire.Coder) {
 	c.Bool(&m.Long)
 	c.Bool(&m.Brief)
 	c.Bool(&m.Leap)
+	c.Bool(&m.Inclusions)
 }
 
 // MaxEarlier makes a Tell no longer than the chain that a verifier can hold unproved, which is six weeks of a section's history.
@@ -104,6 +106,8 @@ type Tell struct {
 	Earlier []chain.Proof // the pages before Proof, if the Ask was Long
 	Proof   chain.Proof
 	Leap    *chain.Leap // to Key, if the asker would take one. Proof then has only the trail.
+	// Inclusions are the anchors' word for Key, in place of Proof's trail.
+	Inclusions []chain.Inclusion
 	// Trails are for a fellow member. They are the two on which the sender took Key, or empty if it did not need two.
 	Trails [2][]chain.Vouch
 	Census *chain.Census
@@ -118,6 +122,7 @@ func (m *Tell) Code(c *wire.Coder) {
 	wire.List(c, &m.Earlier, MaxEarlier)
 	m.Proof.Code(c)
 	wire.Optional(c, &m.Leap)
+	wire.List(c, &m.Inclusions, quorum.MaxSeats)
 	for i := range m.Trails {
 		wire.List(c, &m.Trails[i], chain.MaxDepth)
 	}

@@ -102,6 +102,7 @@ type want struct {
 	hint   quorum.PublicKey // a peer that has shown that it holds the key
 	shower quorum.PublicKey // the peer whose message has named the key, if any
 	census bool             // the members are wanted too, though the section is distant
+	idle   bool             // no mail or client waits for the key, so nobody will need a trail to it
 	wide   int              // the attempt as which the question is routed, if not zero
 }
 
@@ -117,13 +118,19 @@ func (fr *fetcher) await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 }
 
 // poll asks whether anything is new at an address, and runs then, if set, once it has heard.
-func (fr *fetcher) poll(place address.Address, then func()) {
-	fr.need(want{place: place, scope: fr.atlas.Head(place).Prefix}, func(f *fetch) {
+func (fr *fetcher) poll(place address.Address, then func()) { fr.pollFor(want{place: place}, then) }
+
+// pollIdly is poll for a key that nothing waits for.
+func (fr *fetcher) pollIdly(place address.Address) { fr.pollFor(want{place: place, idle: true}, nil) }
+
+func (fr *fetcher) pollFor(w want, then func()) {
+	w.scope = fr.atlas.Head(w.place).Prefix
+	fr.need(w, func(f *fetch) {
 		switch {
 		case f.heard && then != nil:
 			then()
 		case !f.heard && f.attempt < pollAttempts:
-			fr.poll(place, then)
+			fr.pollFor(w, then)
 		}
 	})
 }
@@ -291,7 +298,7 @@ func (fr *fetcher) question(f *fetch, place address.Address, scope address.Prefi
 	return &peer.Ask{
 		ID: f.id + f.asked - 1, Address: place, Known: fr.atlas.Known(scope), Revision: fr.env.Net.LatestID(),
 		Long: true, Census: fr.follows(fr.atlas.Head(place).Prefix),
-		Leap: fr.atlas.WouldLeap(scope) && (!f.leapFailed || f.attempt%2 == 0),
+		Leap: fr.atlas.Leaps.Wanted(scope) && (!f.leapFailed || f.attempt%2 == 0),
 	}
 }
 
@@ -303,6 +310,7 @@ func (fr *fetcher) ask(f *fetch) {
 	// One of the two ways may be blocked. An answer with a checkpoint has no trail, so the two take turns.
 	ask.Checkpoint = ask.Checkpoint || f.attempt > 2 && f.attempt%2 == 1 && fr.atlas.Unseconded(fr.env.Now, f.unseconded)
 	ask.Census = ask.Census || slices.ContainsFunc(f.wants, func(w want) bool { return w.census })
+	ask.Inclusions = f.asking.idle && f.attempt == 0 && fr.atlas.Leaps.MayInclude(f.scope)
 	if f.contested {
 		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
 	}
@@ -369,7 +377,7 @@ func (fr *fetcher) told(f *fetch, m *peer.Tell) {
 	_, reached := fr.atlas.Lookup(m.Key.ID)
 	if !reached {
 		f.leapFailed = f.leapFailed || m.Leap != nil && len(m.Proof.Trail) > 0 && !f.brief
-		fr.atlas.NoteSkipped(f.asking.place, m.Links())
+		fr.atlas.Leaps.NoteSkipped(f.asking.place, m.Links())
 	}
 	wanted, wanting := fr.atlas.Wanting(fr.env.Now, m.Key)
 	early := fr.env.Now.Sub(f.began) < 2*fr.answerTimeoutAt(f.asking.place)
@@ -405,7 +413,7 @@ func (fr *fetcher) told(f *fetch, m *peer.Tell) {
 // learn takes the pages of an answer, and reports whether they made any key trusted.
 func (fr *fetcher) learn(m *peer.Tell) (news bool) {
 	if m.Leap != nil {
-		return fr.atlas.TakeLeap(m.Leap, m.Proof.Trail)
+		return fr.atlas.Leaps.Take(m.Leap, m.Proof.Trail)
 	}
 	if len(m.Links()) > chain.MinLeap {
 		if _, leapt := fr.atlas.Leapt(m.Key); leapt {
@@ -416,6 +424,9 @@ func (fr *fetcher) learn(m *peer.Tell) (news bool) {
 		news = fr.atlas.Learn(&m.Earlier[i]) || news
 	}
 	news = fr.atlas.Learn(&m.Proof) || news
+	if len(m.Inclusions) > 0 {
+		news = fr.atlas.Leaps.TakeInclusions(m.Key, m.Inclusions) || news
+	}
 	for _, trail := range m.Trails {
 		news = fr.atlas.Learn(&chain.Proof{Trail: trail}) || news
 	}

@@ -38,7 +38,7 @@ func (f *Forks) showRivals() {
 	for _, rival := range f.atlas.NewRivals() {
 		f.showRarely(showing{rival.Held.Prefix, true}, func() []chain.Link { return f.atlas.Branch(rival.Other) })
 	}
-	for _, skipped := range f.atlas.NewSkipped() {
+	for _, skipped := range f.atlas.Leaps.NewSkipped() {
 		f.showRarely(showing{skipped.Section, false}, func() []chain.Link { return skipped.Links })
 	}
 }

@@ -206,6 +206,10 @@ func (fw *forwarder) vet(f *forwarded, answer *peer.Tell) {
 		}
 		return
 	}
+	if f.ask.Leap && answer.Leap != nil && fw.prover.passedLeap(f.ask, head) == nil {
+		fw.finish(f, nil) // This node has the key from the table. The asker can get a leap for less than the links cost.
+		return
+	}
 	f.trailless = fw.prover.needsTrail(f.ask, head) && !fw.atlas.KeepTrail(head.Ref, answer.Proof.Trail)
 	if f.trailless && fw.prover.endsChain(f.ask, head) {
 		return

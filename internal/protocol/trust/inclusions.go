@@ -41,6 +41,7 @@ type Inclusions struct {
 	key  chain.Ref
 	held []chain.Inclusion // checked, and one at most by each anchor
 
+	spared  time.Time                        // when inclusions could last have spared a trail
 	renewed time.Time                        // when the anchors were last asked, or a fellow's inclusions came
 	awaited map[quorum.PublicKey]anchorState // by the anchors' node keys
 	timer   env.Timer
@@ -87,6 +88,19 @@ func (in *Inclusions) renew() {
 	if !in.timer.Running() { // or handovers could keep the waiters for ever
 		in.env.Set(&in.timer, in.env.Timeout(), func() { in.timedOut(1) })
 	}
+}
+
+// forTrail returns the anchors' word for a key, to be sent in place of a trail, or nil. Nobody waits for that word.
+// It costs about as much as one trail, so the anchors are asked only if it would have been used lately.
+func (in *Inclusions) forTrail(key chain.Ref) []chain.Inclusion {
+	if key != in.atlas.Own().Ref {
+		return nil
+	}
+	if in.env.Now.Sub(in.spared) < renewInclusions {
+		in.renew()
+	}
+	in.spared = in.env.Now
+	return in.env.Net.Sufficient(in.env.Now, in.of(key))
 }
 
 // timedOut stops awaiting the anchors that have said nothing, unless the machine is loaded. An answer is then more
@@ -148,19 +162,22 @@ func (in *Inclusions) Included(from quorum.PublicKey, m *peer.Included) {
 	_, asked := in.awaited[from]
 	news := m.Inclusion.Key == anchor.Signer && in.keep(*m.Inclusion)
 	if news && in.sufficient() {
-		in.env.SendAll(own.Members, &peer.Inclusions{For: in.key, Inclusions: slices.Clone(in.held)})
 		in.silent = false
 	}
-	delete(in.awaited, from)
-	if asked {
-		in.review()
+	if !asked {
+		return // A late answer counts, but an anchor must not keep the node handing round its latest.
 	}
+	if news && in.sufficient() {
+		in.env.SendAll(own.Members, &peer.Inclusions{For: in.key, Inclusions: slices.Clone(in.held)})
+	}
+	delete(in.awaited, from)
+	in.review()
 }
 
 // Shared takes the inclusions that a fellow member hands round.
 func (in *Inclusions) Shared(from quorum.PublicKey, m *peer.Inclusions) {
 	own := in.atlas.Own()
-	if m.For != own.Ref || !own.Roster.Has(from) {
+	if m.For != own.Ref || !own.Roster.Has(from) || len(m.Inclusions) > len(in.env.Net.Latest().Anchors) {
 		return
 	}
 	in.turnTo(own.Ref)
@@ -187,9 +204,8 @@ func (in *Inclusions) keep(inclusion chain.Inclusion) (news bool) {
 		in.env.Reject("inclusion", chain.ErrInvalid)
 		return false
 	}
-	if i >= 0 {
-		in.held = slices.Delete(in.held, i, i+1)
-	}
-	in.held = append(in.held, inclusion)
+	in.held = append(slices.DeleteFunc(in.held, func(old chain.Inclusion) bool {
+		return old.Key == inclusion.Key || !old.Current(in.env.Net, in.env.Now)
+	}), inclusion)
 	return true
 }

@@ -21,6 +21,9 @@ func (p *prover) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 	}
 	if ask.Brief {
 		tell.Proof = p.atlas.Brief(head.Ref, known)
+		if len(tell.Proof.Trail) == 0 && atlas.Lacks(known, head.Ref) {
+			tell.Inclusions = p.atlas.Leaps.PassInclusions(head.Ref)
+		}
 	} else {
 		tell.Proof, whole = p.atlas.Proof(head.Ref, known)
 	}
@@ -51,7 +54,7 @@ func (p *prover) passedLeap(ask *peer.Ask, head chain.Trusted) *chain.Leap {
 	if !p.offersLeap(ask, head) {
 		return nil
 	}
-	return p.atlas.PassLeap(head, ask.Known)
+	return p.atlas.Leaps.Pass(head, ask.Known)
 }
 
 // tellLeap answers with a leap, and with as much of a trail as the node has.

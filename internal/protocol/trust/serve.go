@@ -86,7 +86,12 @@ func (s *Server) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 func (s *Server) answerRouted(arrival *relay.Arrival, m *peer.Ask, tell *peer.Tell) {
 	var subject *chain.Ref
 	if atlas.LastPage(&tell.Proof) && s.prover.wantsTrail(m, tell.Key) {
-		subject = &tell.Key
+		if m.Inclusions && tell.Leap == nil {
+			tell.Inclusions = s.inclusions.forTrail(tell.Key)
+		}
+		if tell.Inclusions == nil {
+			subject = &tell.Key
+		}
 	}
 	arrival.Answer(tell, subject)
 }
