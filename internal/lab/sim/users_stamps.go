@@ -70,8 +70,8 @@ func (s *session) checkStamp(r *userReceipt, healed bool, failure error) {
 		return
 	}
 	finding, err := r.Verify(w.Network)
-	skew := w.Network.Params.Skew
-	if at := finding.Recorded; err != nil || at.Before(w.epoch.Add(r.letter.written-skew)) || at.After(w.Now().Add(time.Hour)) {
+	earliest, latest := w.epoch.Add(r.letter.written-w.Network.Params.Skew), w.Now().Add(time.Hour)
+	if at := finding.Recorded; err != nil || at.Before(earliest) || at.After(latest) {
 		w.fail(Genuine, "the stamped receipt of %v says %v: %v", r.letter, at, err)
 	}
 	w.note("stamped receipt")

@@ -214,7 +214,7 @@ func (s *session) askAllowed() {
 // countMissed checks that a device is told of no loss that it has not had.
 func (s *session) countMissed() {
 	d, count := s.device, new(uint64)
-	s.step(clientcore.CountMissed{Identity: &s.identity, Count: count, Task: s.newTask("count what it has missed", func(err error) {
+	s.step(clientcore.CountMissed{Identity: &s.identity, Count: count, Task: s.newTask("count missed mail", func(err error) {
 		alone := len(d.devices) == 1 && !d.restored && len(d.dropped) == 0
 		if err == nil && *count > 0 && alone && d.disasters == 0 {
 			s.w.fail(Durable, "%s was told that it had missed %d in all", d.name, *count)

@@ -143,7 +143,7 @@ func (e deviceEditor) enlist(in *AddDevice, rules []mail.DeviceRule, spread time
 				return
 			}
 			// After the pause the others have withdrawn too.
-			e.dropRules(adds, func() { e.m.after(e.task, relistPause+e.m.upTo(spread), retry) })
+			e.dropRules(adds, func() { e.m.steps.after(e.task, relistPause+e.m.upTo(spread), retry) })
 		})
 	})
 }

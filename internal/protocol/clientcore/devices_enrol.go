@@ -85,7 +85,7 @@ func (in *inbox) background(failed func(error)) mailbox {
 }
 
 func (e *enroller) lookAfter(pause time.Duration) {
-	e.m.after(e.task, pause, func() { e.fetchRules(e.consider) })
+	e.m.steps.after(e.task, pause, func() { e.fetchRules(e.consider) })
 }
 
 func (e *enroller) consider(rules []mail.DeviceRule) {
@@ -149,7 +149,7 @@ func (e *enroller) offer() {
 	})
 	e.offering = b.task
 	b.sendRule(e.own.Payload(), goOn)
-	e.m.after(waiting, ownRuleWait, goOn)
+	e.m.steps.after(waiting, ownRuleWait, goOn)
 }
 
 func (e *enroller) withdraw() {
@@ -176,7 +176,7 @@ func (e *enroller) claim(due time.Time) {
 				e.stayOrLeave(rules)
 				return
 			}
-			e.m.after(e.task, min(due.Sub(e.m.now), claimSpread), func() { e.claim(due) })
+			e.m.steps.after(e.task, min(due.Sub(e.m.now), claimSpread), func() { e.claim(due) })
 		})
 	})
 }

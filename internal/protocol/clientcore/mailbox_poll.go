@@ -58,7 +58,7 @@ func (b mailbox) poll(newStep func(quorum.Roster) pollStep, then func()) {
 	p.findMembers()
 }
 
-func (p *poll) findMembers() { p.m.findMembers(p.task, p.identity.address(), p.round) }
+func (p *poll) findMembers() { p.m.finder.findMembers(p.task, p.identity.address(), p.round) }
 
 // round starts a step at each member that has none. Until its limit it hears all the members out, since the last
 // may be the one to show that the section has changed.
@@ -74,7 +74,7 @@ func (p *poll) round(found Members) {
 	p.task.note(errFewListings)
 	p.m.set(&p.alarm, &p.task.scope, p.limit, func() {
 		p.limit *= 2
-		p.m.after(p.task, pollPause, p.findMembers)
+		p.m.steps.after(p.task, pollPause, p.findMembers)
 	})
 	for _, node := range found.Census.Members {
 		if !p.running[node.Key] {
@@ -99,7 +99,7 @@ func (p *poll) stepEnded(at quorum.PublicKey, enough bool, err error) {
 	case len(p.running) == 0 && p.alarm.Running():
 		p.m.timers.Stop(&p.alarm)
 		p.task.note(fmt.Errorf("too few members of the section agree: %w", p.failure))
-		p.m.after(p.task, pollPause, p.findMembers)
+		p.m.steps.after(p.task, pollPause, p.findMembers)
 	}
 }
 
@@ -201,7 +201,7 @@ func (l *lister) readPage(page *call.Listed, read pageReader, then func(error)) 
 	if page.Serving != key {
 		refuse := func(call.Proved, error) { then(errors.New("it serves under another key")) }
 		if page.Serving.Generation > key.Generation { // it is asked to prove that, since others might keep the key back
-			m.catchUp(l.scope, l.member, owner, refuse)
+			m.finder.catchUp(l.scope, l.member, owner, refuse)
 		} else {
 			refuse(call.Proved{}, nil)
 		}

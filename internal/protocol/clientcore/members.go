@@ -24,21 +24,25 @@ type FindMembers struct {
 }
 
 func (in FindMembers) apply(m *Machine) {
-	m.findMembers(in.Task, in.Address, func(found Members) {
+	m.finder.findMembers(in.Task, in.Address, func(found Members) {
 		*in.Found = found
 		m.finish(in.Task, nil)
 	})
 }
 
-func (m *Machine) lookUp(t *Task, a address.Address, then func()) {
-	m.persist(t, func(from *member, done func(error)) { m.trust.fetch(&t.scope, from, a, new(Cost), done) }, then)
+// finder learns the key and the members of any section.
+type finder struct{ m *Machine }
+
+func (f finder) lookUp(t *Task, a address.Address, then func()) {
+	f.m.steps.persist(t, func(from *member, done func(error)) { f.m.trust.fetch(&t.scope, from, a, new(Cost), done) }, then)
 }
 
-func (m *Machine) findMembers(t *Task, a address.Address, then func(Members)) {
+func (f finder) findMembers(t *Task, a address.Address, then func(Members)) {
+	m := f.m
 	var found Members
 	// The key may have changed since the lookup, or the member that was asked first may have kept that back.
 	askCensus := func(from *member, done func(error)) {
-		m.catchUp(&t.scope, from, a, func(proved call.Proved, err error) {
+		f.catchUp(&t.scope, from, a, func(proved call.Proved, err error) {
 			key, census := m.trust.verifier.Head(a), proved.Census
 			if err == nil && (census == nil || census.Hash(m.network) != key.Census) {
 				err = errNoCensus
@@ -50,11 +54,12 @@ func (m *Machine) findMembers(t *Task, a address.Address, then func(Members)) {
 			done(err)
 		})
 	}
-	m.lookUp(t, a, func() { m.persist(t, askCensus, func() { then(found) }) })
+	f.lookUp(t, a, func() { m.steps.persist(t, askCensus, func() { then(found) }) })
 }
 
 // catchUp takes a page of a member's proof for an address.
-func (m *Machine) catchUp(sc *scope, from *member, a address.Address, then func(call.Proved, error)) {
+func (f finder) catchUp(sc *scope, from *member, a address.Address, then func(call.Proved, error)) {
+	m := f.m
 	request := call.Prove{Address: a, Known: m.trust.knownOf(a)}
 	ask(m, sc, from, request, PageTime, func(proved call.Proved, err error) {
 		if err == nil && len(proved.Proof.Bases) == 0 {

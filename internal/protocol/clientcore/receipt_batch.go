@@ -49,7 +49,7 @@ func (b *Batch) eachGroup(m *Machine, t *Task, groups []group, serve func(*Task,
 		}
 		g := groups[0]
 		groups, running = groups[1:], running+1
-		m.within(t, groupTime, func(sub *Task, done func(error)) { serve(sub, g, done) }, func(err error) {
+		m.steps.within(t, groupTime, func(sub *Task, done func(error)) { serve(sub, g, done) }, func(err error) {
 			if err == nil {
 				served = append(served, g...)
 			} else if !slices.Contains(b.Failures, err) {

@@ -30,9 +30,15 @@ type Prove struct {
 	Dossier *dossier.Dossier
 }
 
-func (in Prove) apply(m *Machine) { m.prove(in.Task, in.Dossier, func() { m.finish(in.Task, nil) }) }
+func (in Prove) apply(m *Machine) {
+	m.prover.prove(in.Task, in.Dossier, func() { m.finish(in.Task, nil) })
+}
 
-func (m *Machine) prove(t *Task, d *dossier.Dossier, then func()) {
+// prover fetches the proofs of dossiers.
+type prover struct{ m *Machine }
+
+func (p prover) prove(t *Task, d *dossier.Dossier, then func()) {
+	m := p.m
 	d.Network = m.network.ID
 	if d.Fork != nil {
 		d.Key = &d.Fork.Key
@@ -41,7 +47,7 @@ func (m *Machine) prove(t *Task, d *dossier.Dossier, then func()) {
 		d.Key = key.Key
 	}
 	tries := 0
-	m.persist(t, func(from *member, done func(error)) {
+	m.steps.persist(t, func(from *member, done func(error)) {
 		proved, limit := *d, gatherTime*time.Duration(1+tries/gatherTries)
 		verify := func() error {
 			if _, err := proved.Verify(m.network); !errors.Is(err, dossier.ErrUnprovenFounders) {
@@ -50,7 +56,7 @@ func (m *Machine) prove(t *Task, d *dossier.Dossier, then func()) {
 			return nil // which is no fault of this member's
 		}
 		tries++
-		m.try(t, from, limit, func(a trial) { m.gather(a, &proved, verify) }, func(err error) {
+		m.steps.try(t, from, limit, func(a trial) { p.gather(a, &proved, verify) }, func(err error) {
 			if err == nil {
 				*d = proved
 			}
@@ -74,7 +80,8 @@ type gatherer struct {
 	size     int
 }
 
-func (m *Machine) gather(a trial, d *dossier.Dossier, verify func() error) {
+func (p prover) gather(a trial, d *dossier.Dossier, verify func() error) {
+	m := p.m
 	g := &gatherer{trial: a, m: m, d: d, verify: verify, revised: m.trust.verifier.Network()}
 	if d.Key != nil {
 		g.within = d.Key.Prefix

@@ -39,7 +39,7 @@ type FindReceipt struct {
 
 func (in FindReceipt) apply(m *Machine) {
 	f, request := receiptFinder{m, in.Identity}, call.Receipt{Stream: in.Stream, Number: in.Number}
-	m.findMembers(in.Task, in.Identity.address(), func(found Members) {
+	m.finder.findMembers(in.Task, in.Identity.address(), func(found Members) {
 		left := len(found.Census.Members)
 		for _, node := range found.Census.Members {
 			d := new(dossier.Dossier)
@@ -91,7 +91,7 @@ func (f receiptFinder) fetchKey(a trial, d *dossier.Dossier) {
 		}
 		d.Key = &history.Key
 		n := m.trust.verifier.Network()
-		m.gather(a, d, func() error {
+		m.prover.gather(a, d, func() error {
 			finding, err := d.Verify(n)
 			if err == nil && !d.Made.Before(finding.Expiry) {
 				err = errors.New("its receipt has expired")
@@ -107,10 +107,10 @@ func (f receiptFinder) renew(t *Task, g group, done func(error)) {
 	request := call.Receipt{Stream: old.Stream, Number: old.Position.Number, Renew: true}
 	var verdict error
 	unable := map[quorum.PublicKey]bool{}
-	m.persist(t, func(with *member, tried func(error)) {
+	m.steps.persist(t, func(with *member, tried func(error)) {
 		var proved dossier.Dossier
 		var since []quorum.Hash
-		m.try(t, with, StampTime, func(a trial) { f.fetch(a, request, &proved, &since) }, func(err error) {
+		m.steps.try(t, with, StampTime, func(a trial) { f.fetch(a, request, &proved, &since) }, func(err error) {
 			if err == nil {
 				err = f.bridge(g, &proved, since)
 			}

@@ -153,7 +153,7 @@ func (s *stamper) prepare(t *Task, g group, done func(error)) {
 	case m.now.Before(p.AnchorsEnd(s.revised(nil))):
 		share()
 	default:
-		m.prove(t, &p, share)
+		m.prover.prove(t, &p, share)
 	}
 }
 
@@ -175,7 +175,7 @@ func (s *stamper) stampFrom(first int) {
 		return nil
 	}, func(error) {
 		askStamp := func(a trial) { s.askStamp(a, batch, root, paths) }
-		m.tryEach(s.Task, StampTime, askStamp, func() { s.stampFrom(first + stampBatch) })
+		m.steps.tryEach(s.Task, StampTime, askStamp, func() { s.stampFrom(first + stampBatch) })
 	})
 }
 
@@ -227,7 +227,7 @@ func (s *stamper) fetchSeal(t *Task, g group, done func(error)) {
 			return
 		}
 		denials := 0
-		s.m.tryEach(t, StampTime, func(a trial) { s.askSeal(a, g, request, &denials) }, func() { done(nil) })
+		s.m.steps.tryEach(t, StampTime, func(a trial) { s.askSeal(a, g, request, &denials) }, func() { done(nil) })
 	})
 }
 

@@ -27,13 +27,17 @@ func (t *Task) note(trouble error) {
 	}
 }
 
+// steps runs the tasks of several steps.
+type steps struct{ m *Machine }
+
 // after goes on after a pause.
-func (m *Machine) after(t *Task, pause time.Duration, then func()) {
-	m.set(new(timer.Timer), &t.scope, max(pause, 0), then)
+func (s steps) after(t *Task, pause time.Duration, then func()) {
+	s.m.set(new(timer.Timer), &t.scope, max(pause, 0), then)
 }
 
 // within runs a subtask, and ends it with context.DeadlineExceeded unless it is done within a limit.
-func (m *Machine) within(t *Task, limit time.Duration, run func(*Task, func(error)), then func(error)) {
+func (s steps) within(t *Task, limit time.Duration, run func(*Task, func(error)), then func(error)) {
+	m := s.m
 	sub, alarm := t.subtask(), new(timer.Timer)
 	done := func(err error) {
 		m.timers.Stop(alarm)
@@ -45,8 +49,8 @@ func (m *Machine) within(t *Task, limit time.Duration, run func(*Task, func(erro
 }
 
 // persist makes an attempt with one member after another, and goes on once one has succeeded.
-func (m *Machine) persist(t *Task, attempt func(*member, func(error)), then func()) {
-	m.section.retry(&t.scope, attempt, func(err error) {
+func (s steps) persist(t *Task, attempt func(*member, func(error)), then func()) {
+	s.m.section.retry(&t.scope, attempt, func(err error) {
 		if t.note(err); err == nil {
 			then()
 		}
@@ -62,9 +66,9 @@ type trial struct {
 
 // try gives a member a limit for an attempt. The member is passed over even if the task ends first, so that a caller
 // with little patience does not meet the same silent member each time.
-func (m *Machine) try(t *Task, with *member, limit time.Duration, run func(trial), then func(error)) {
+func (s steps) try(t *Task, with *member, limit time.Duration, run func(trial), then func(error)) {
 	answered := false
-	m.within(t, limit, func(sub *Task, done func(error)) {
+	s.within(t, limit, func(sub *Task, done func(error)) {
 		sub.scope.blames = true
 		run(trial{sub, with, func(err error) {
 			answered = true
@@ -79,6 +83,6 @@ func (m *Machine) try(t *Task, with *member, limit time.Duration, run func(trial
 }
 
 // tryEach is persist with a limit for each member.
-func (m *Machine) tryEach(t *Task, limit time.Duration, run func(trial), then func()) {
-	m.persist(t, func(with *member, done func(error)) { m.try(t, with, limit, run, done) }, then)
+func (s steps) tryEach(t *Task, limit time.Duration, run func(trial), then func()) {
+	s.persist(t, func(with *member, done func(error)) { s.try(t, with, limit, run, done) }, then)
 }
