@@ -26,7 +26,7 @@ The inputs `Try`, `Tried`, `SetDevice`, `Enrolling` and `CheckDevice` went, with
 
 ## The draw
 
-`lanternet-lab sim --users` has dice of its own, so no other seed draws another run. Two to four users have up to six devices each, with the shipped defaults. Some hold their messages as a gateway does, some have numbers, and some have a line of 256 kbit/s. They use every input of the core. Their clients are killed, closed, put back to backups and lost, and their stores fail. The network suffers the campaign's faults and attackers. In every fourth seed whole sections are put back instead.
+`lanternet-lab sim --users` has dice of its own, so no other seed draws another run. Two to four users have up to six devices each, with the shipped defaults. Some hold their messages as a gateway does, some have numbers, and some have a line of 256 kbit/s. They use every input of the core. Their clients are killed, closed, put back to backups and lost, and their stores fail. The network suffers the campaign's faults and attackers, and in one seed of four a siege. In another of the four, whole sections are put back instead.
 
 A run fails unless, among other things:
 
@@ -38,9 +38,24 @@ A run fails unless, among other things:
 
 A seed takes about a second of one core.
 
+Seven planted bugs (`make mutants ONLY=users:`) are each caught.
+
+## Coverage
+
+These are the statements of `clientcore` that `internal/lab/sim` runs, by `-coverpkg`. The other tests are those of `-short`, the turmoil's seeds, and the scenarios of salvages, ranks and closed streams. The rest of the package's tests were not run, so each figure is a lower bound.
+
+| | Statements | The other tests | The 32 seeds of users, and DV90's script | Both |
+|---|--:|--:|--:|--:|
+| Before the move | 3,664 | 80.8% | | |
+| After it | 4,923 | 62.4% | 84.7% | 88.9% |
+
+Most of what is left is rivals, withheld mail, replies, and files that a gap has divided. Five seeds of the other draws kept their traces through the move.
+
 ## What it found
 
-[DV90](bugs/DV90.md), in both clients. The other failures of the first seeds were the model's: users who never emptied a full mailbox, a slow line with an hour of mail, a block that came back with a restored section, `Late` on mail that another device had overtaken, and a quorum of old disks that [waits for its operators](bugs/WA78.md).
+[DV90](bugs/DV90.md), in both clients, and a further case of [K43](bugs/K43.md). The other failures of the first seeds were the model's: users who never emptied a full mailbox, a slow line with an hour of mail, a block that came back with a restored section, `Late` on mail that another device had overtaken, and a quorum of old disks that [waits for its operators](bugs/WA78.md).
+
+**A slow line must bring packets.** At first it brought pieces of 16 KiB. In one seed a drain then saw no bytes for seconds, asked all 30 members, and never got a whole page. With pieces of 1,400 bytes that seed passes.
 
 **A loser that is killed stays listed.** If the later of two first readers stops between writing its rule and withdrawing it, the identity has two devices, and nobody has added the second (3 seeds of about 350). Mail is then kept for both, and the list shows both. That reader cannot tell itself from a winner that was put back to an early backup, whose withdrawal would lose mail. So it stays, and the check allows it.
 
@@ -48,4 +63,4 @@ A seed takes about a second of one core.
 
 - The campaign's and the turmoil's applications still acknowledge as one device, and hold nothing. To change them redraws every seed that a test names, so those must first become scripts.
 - A session repeats the driver's bookkeeping of queues and files, in `users_send.go`. That goes once the core keeps a record of each sent message.
-- The draw sets no deadline for a single message, has only small sections, and does not encrypt. It has no replies, and does not revise the network file, so seals are tested only on real processes.
+- The draw sets no deadline for a single message, has a section of the real size in one seed of 16, and does not encrypt. It has no replies, and does not revise the network file, so seals are tested only on real processes.

@@ -10,6 +10,8 @@ State: open.
 
 **Fix.** Copies that cross cannot be avoided without waiting on one sender, who may be dead. The pushed ones could be named and then fetched, for a round trip each, which was not tried. [LE6](LE6.md), [LE7](LE7.md), [TS1](TS1.md) and [TS3](TS3.md) removed the other kinds.
 
+**A further case.** At 0c842e29, seed 1126 of `sim --users` fails P5. A newcomer knows the newest key of one half of a merge, and asks about an address in the other half. The answer repeats the link to the key that it has named. The cause was not traced.
+
 **Test.** `TestNoLinkComesTwiceInAMerge`, in the simulator, is expected to fail.
 
 **Cost.** None.
