@@ -52,6 +52,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)
 - [One order for every stopped section](rescue.md)
+- [The register: sections that come back without a person](register.md), a design
 
 ## Messages
 
@@ -83,6 +84,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [How long unread mail is kept](retention.md)
 - [Several devices on one identity](devices.md)
 - [What each device has read, and when it may say so](device-cursors.md)
+- [Revoking a device](revoking-devices.md), a design
 - [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
 - [How long a frame waited for the CPU](waiting.md)
