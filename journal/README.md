@@ -101,7 +101,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Storage](storage.md)
 - [Upgrades](upgrades.md)
 - [Memory, and garbage](memory.md)
-- [What waking costs](waking.md)
+- [What waking costs](waking.md), and [following messages](journeys.md) to see where their time goes
 - [One connection for all of a client's calls](multiplexing.md)
 - [Dead connections, and silent members](dead-connections.md)
 - [Forwarding a client's calls](forwarding.md)
