@@ -14,7 +14,7 @@ These ran once each, at the same time on one machine of 32 cores, on the program
 
 | Check | Build | Outcome |
 |---|---|---|
-| 3,000 fresh seeds, from 700001 | 11efa1c0 | 2,990 passed, 4 needed dead nodes raised, and **6 failed**. None lost mail. [HG110](bugs/HG110.md) and [HG114](bugs/HG114.md) are fixed. [HG113](bugs/HG113.md), [HG120](bugs/HG120.md) and [HG121](bugs/HG121.md) are open. Seed 702015 repeated a link, as in [K43](bugs/K43.md), and was not traced. |
+| 3,000 fresh seeds, from 700001 | 11efa1c0 | 2,990 passed, 4 needed dead nodes raised, and **6 failed**. None lost mail. [HG110](bugs/HG110.md) and [HG114](bugs/HG114.md) are fixed. [HG113](bugs/HG113.md), [HG120](bugs/HG120.md) and [HG121](bugs/HG121.md) were left open. Seed 702015 repeated a link, as in [K43](bugs/K43.md), and was not traced. |
 | `make everyday` | 11efa1c0 | 29 passed. The others showed [WA75](bugs/WA75.md) and [WA76](bugs/WA76.md). |
 | `make mutants` | b6d5171b | **Failed**: see [KN17](bugs/KN17.md). |
 | `make fuzz` | 290e017c | Failed by a fault of its test, [LO73](bugs/LO73.md). Only that test was run again. |

@@ -12,6 +12,6 @@ Sweeps are about five minutes apart. A trace showed that n28 had made none, and 
 
 **Known issue.** After a merge a member can hold three copies of mail that went from one half to the other, until its next sweep. That costs only disk.
 
-**Test.** `TestAMergeLeavesNoThirdCopyOfMail`, which is expected to fail. It replays the seed, so a change to the protocol can hide the bug from it.
+**Test.** `TestAMergeLeavesNoThirdCopyOfMail`, which is expected to fail. Its script holds 2 MiB in outboxes through a handover, lets that be delivered, and merges the two sections. It replaced a replay of the seed, from which a change to the protocol had hidden the bug.
 
 **Tries.** None. One way is to store a released body once for both the log and the trees. Another is to sweep when a merge has ended.

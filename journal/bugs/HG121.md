@@ -1,6 +1,6 @@
 # HG121. The simulator blames the protocol when an anchor falls behind its own twin
 
-State: open.
+State: fixed.
 
 **Found by.** A campaign of the simulator, at seed 702195.
 
@@ -10,8 +10,8 @@ State: open.
 
 A twin counts as hostile, and nothing that it holds is meant to be checked. But `operator.lapses` passes over a hostile anchor only if it has the order to be silent, as in seed 400083. So the check demands a live key of a process that its twin has displaced. Why the original did not catch up over connections of its own was not traced.
 
-**Known issue.** The simulator can report a failure of liveness when an anchor is run twice and one copy falls behind. No honest node is behind.
+**Fix.** `operator.lapses` passes over an anchor whose twin runs and has a live key of every section that it follows. If both copies are behind, or the twin is down, the anchor is blamed as before. Nothing changes for an anchor without a twin.
 
-**Test.** `TestTheSeedInWhichAnAnchorFellBehindItsTwin`, which is expected to fail. It replays the seed, so a change to the protocol can hide the bug from it.
+**Test.** `TestOneCopyOfATwinnedAnchorMustHaveLiveKeys`. It cuts off the original for a key's lifetime, and then the twin too. It replaced a replay of the seed, from which a change to the protocol had hidden the bug.
 
-**Tries.** None. The check could ask that one of an anchor's copies has a live key. That changes a checker, so it needs an independent review.
+**Cost.** A fault that leaves only the original of a twinned anchor behind is no longer reported.

@@ -251,7 +251,7 @@ func (n *Node) fit() bool {
 func (n *Node) Twin() {
 	w := n.w
 	twin := w.addNode(n.secret, n.Contact.Endpoint, n.disk.settled().Clone())
-	twin.signer = n.signer
+	twin.signer, n.twin = n.signer, twin
 	w.note("twin", "node", n, "twin", twin)
 	n.hostile, twin.hostile = true, true
 	twin.Start()

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -37,6 +38,40 @@ func TestDistantReservesCopyNoMailInAMergeAndItsHistorySlowly(t *testing.T) {
 		t.Errorf("it fetched %d boxes, and %d of %d pages of history at once", pieces, early, pages)
 	}
 	mustPass(w, t)
+}
+
+// The mail waits in its outbox through a handover, so a tree names it and its release keeps it aside. The release also
+// puts it in the retained log. The merge then brings its inbox to the same disks.
+func TestAMergeLeavesNoThirdCopyOfMail(t *testing.T) {
+	t.Parallel()
+	sections := []Section{{Prefix("0"), 6}, {Prefix("1"), 6}}
+	w := New(Setup{Seed: 1, Params: Small(), Sections: sections, Anchors: 1, Latency: time.Millisecond})
+	streams := make([]*Stream, 6)
+	for i := range streams {
+		streams[i] = w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("1")))
+		streams[i].Send(1, 0)
+	}
+	w.Drain()
+	source, leavers := w.Sections()[0], w.ordinary("0")
+	cut := w.Partition(w.Members(Prefix("1").First())...)
+	for _, s := range streams {
+		s.Send(8, mail.MaxPayload)
+	}
+	w.Await("2 MiB in the outboxes", time.Minute, func() bool { return leavers[1].disk.settled().size() > 2*fixedDisk })
+	leavers[0].Leave()
+	w.Await("the handover", time.Minute, func() bool { return w.Sections()[0].Ref != source.Ref })
+	cut.Heal()
+	w.Drain()
+	w.holdings.checkLimits()
+	if w.failed() {
+		t.Fatalf("before the merge: %v", w.violation)
+	}
+	leavers[1].Leave()
+	leavers[2].Leave()
+	w.Await("the merge", time.Minute, func() bool { return len(w.Sections()) == 1 })
+	w.Run(10 * time.Second)
+	w.holdings.checkLimits()
+	knownbug.Expect(t, "HG120", "on disk beyond what honest mail", knownbug.If(w.failed(), "%v", w.violation))
 }
 
 func TestAHostileLeadersRenewalDoesNotCostANewcomerAnotherBatch(t *testing.T) {

@@ -98,20 +98,43 @@ func (op *operator) lapses() (found []lapse) {
 		}
 	}
 	for _, n := range w.nodes {
-		if !n.anchor || !n.Up() || n.paused || n.attacking() && n.silent() { // that one drops the answers that it needs
+		if !n.anchor || !n.follows() || n.twinIsCurrent() {
 			continue
 		}
-		if n.followed == nil {
-			status, _ := n.Status() // it may have been evicted, and have a new address
-			v := n.verifier()
-			v.Follow(status.Node.Address, chain.Neighbourhood)
-			n.followed = v.Followed()
-		}
-		for i := range n.followed {
-			note(n.followed[i].Key, "anchor %v is still at key %v", n, &n.followed[i].Ref)
+		followed := n.followedKeys()
+		for i := range followed {
+			note(followed[i].Key, "anchor %v is still at key %v", n, &followed[i].Ref)
 		}
 	}
 	return found
+}
+
+// follows reports whether a node is able to follow keys. A silent attacker drops the answers that it needs.
+func (n *Node) follows() bool {
+	mute := n.attacking() && n.silent()
+	return n.Up() && !n.paused && !mute
+}
+
+// followedKeys returns a running node's newest keys of its own section and of the neighbours.
+func (n *Node) followedKeys() []chain.Trusted {
+	if n.followed == nil {
+		status, _ := n.Status() // it may have been evicted, and have a new address
+		v := n.verifier()
+		v.Follow(status.Node.Address, chain.Neighbourhood)
+		n.followed = v.Followed()
+	}
+	return n.followed
+}
+
+// twinIsCurrent reports whether a node has a twin whose followed keys are all live. Peers keep one connection for each
+// key, so a twin can take all that they send. The protocol then owes the keys to one copy, and not to both.
+func (n *Node) twinIsCurrent() bool {
+	if n.twin == nil || !n.twin.follows() {
+		return false
+	}
+	followed := n.twin.followedKeys()
+	expired := func(key chain.Trusted) bool { return !key.Live(n.w.Network, n.w.Now()) }
+	return len(followed) > 0 && !slices.ContainsFunc(followed, expired)
 }
 
 // knownNextDoor returns a key of a section that a neighbour could vouch for, or else the last to have expired.
