@@ -195,7 +195,7 @@ func TestA202ForAUsedKeyBecomesARefusalAndSendsNothing(t *testing.T) {
 	g := open(t, offline(t))
 	g.expect(t, http.StatusAccepted, "POST", "other")
 	g.hear(receiptOfA)
-	check(t, g.sender.takeBack(bob, g.client.Pending()[0]))
+	check(t, g.sender.takeBack(&record{To: bob}, g.client.Pending()[0]))
 	g.expect(t, http.StatusUnprocessableEntity, "GET")
 	if pending := g.client.Pending(); len(pending) > 0 {
 		t.Errorf("%d messages are still to be sent", len(pending))

@@ -139,11 +139,7 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var group sync.WaitGroup
-	attempts := make([]attempt, len(records))
-	for i, posted := range records { // at once, so that they share a reading of the log
-		group.Go(func() { attempts[i] = g.sender.prepare(r.Context(), posted) })
-	}
-	group.Wait()
+	attempts := g.sender.prepareAll(r.Context(), records)
 	places := map[client.Identity][]int{}
 	for i, a := range attempts {
 		if a.err != nil && !a.isNew() && !errors.Is(a.err, errSpent) {

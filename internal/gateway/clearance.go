@@ -131,10 +131,15 @@ func isUnused(r *record, err error) bool {
 	return errors.Is(err, errNoSuchKey) || err == nil && r.State == refused
 }
 
-// learnOfCopies waits briefly for a reading of the log, if a key is delivered or the log has not been read.
-// Another copy may have deleted the key, or have claimed it for a message that new ones must not overtake.
+// learnOfCopies waits briefly for a reading of the log if a key is delivered, since another copy may have deleted it.
 func (v *keyView) learnOfCopies(ctx context.Context, key string) {
-	if _, stage := v.inLog(key); stage == keylog.Arrived || !v.keyLog.wasRead.Load() {
+	_, stage := v.inLog(key)
+	delivered := stage == keylog.Arrived
+	if !delivered && !v.keyLog.wasRead.Load() {
+		r, err := v.journal.get(key)
+		delivered = err == nil && r.wasLogged
+	}
+	if delivered {
 		v.waitBriefly(ctx, func() { _ = v.reread(v.open) }) // it fails only as the gateway ends
 	}
 }

@@ -182,7 +182,7 @@ func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
 		case keylog.Granted:
 			h.sending.Release()
 		case keylog.Taken:
-			err = errors.Join(err, h.owner.takeBack(h.record.To, h.sending))
+			err = errors.Join(err, h.owner.takeBack(h.record, h.sending))
 		case keylog.Undecided:
 			waiting = append(waiting, h)
 		}

@@ -97,7 +97,7 @@ func TestAWaitOutlastsAMessageThatTheClientLacks(t *testing.T) {
 			check(t, g.sender.submit(posted("a", bob, []byte("hello"))))
 			first := g.client.Pending()[0]
 			takenBack := make(chan error, 1)
-			time.AfterFunc(firstPause, func() { takenBack <- g.sender.takeBack(bob, first) })
+			time.AfterFunc(firstPause, func() { takenBack <- g.sender.takeBack(&record{To: bob}, first) })
 			t.Cleanup(func() { check(t, <-takenBack) })
 		},
 	} {

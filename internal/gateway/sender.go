@@ -51,6 +51,7 @@ func (s *sender) resume() error {
 	s.bodies().sweep(queues)
 	for to, q := range queues {
 		for _, r := range q.records {
+			r.early = true
 			if r.Stamp != 0 && !s.config.sharesLog() {
 				s.keys.keyLog.former[r.Key] = r.formerUse
 			}
@@ -196,13 +197,22 @@ func (s *sender) settle(r *record, outcome *client.Outcome) {
 
 // takeBack withdraws a message whose key is taken, and with it all later ones to its recipient.
 // Those of them whose keys are free are signed anew.
-func (s *sender) takeBack(to client.Identity, first *client.Sending) error {
-	defer s.turns.take(to)()
+func (s *sender) takeBack(r *record, first *client.Sending) error {
+	defer s.turns.take(r.To)()
 	withdrawn, err := first.Withdraw()
 	if err != nil {
 		return err
 	}
-	records, err := s.journal.takeBack(to, len(withdrawn)+len(s.turns.of(to).unsent), s.keys.inLog)
+	count := len(withdrawn) + len(s.turns.of(r.To).unsent)
+	if r.early && count > 0 {
+		return s.takeOverQueue(r.To, count)
+	}
+	return s.signAnew(r.To, count)
+}
+
+// signAnew ends those of a recipient's last records whose keys are in the log, and hands the others on.
+func (s *sender) signAnew(to client.Identity, count int) error {
+	records, err := s.journal.takeBack(to, count, s.keys.inLog)
 	if err != nil {
 		return s.journal.mustSave(err)
 	}

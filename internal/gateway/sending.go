@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 )
 
 // maxHanded lets the first messages of a batch be claimed and sent while the others are signed.
@@ -43,12 +44,27 @@ func (s *sender) send(ctx, patience context.Context, posted *record) (*record, e
 
 // prepare looks a message's key up. A new message is saved without a reading of the log, but not refused without one.
 func (s *sender) prepare(ctx context.Context, posted *record) attempt {
+	posted.early = !s.keys.keyLog.wasRead.Load()
 	s.keys.learnOfCopies(ctx, posted.Key)
 	r, err := s.keys.current(posted.Key)
 	if !isUnused(r, err) || s.keys.keyLog.isFull() {
 		r, err = s.keys.lookUp(ctx, posted.Key)
 	}
 	return attempt{posted, r, err}
+}
+
+// prepareAll looks keys up at once, so that they share a reading of the log. Either all see the first reading, or none.
+func (s *sender) prepareAll(ctx context.Context, records []*record) []attempt {
+	wasRead, attempts := s.keys.keyLog.wasRead.Load(), make([]attempt, len(records))
+	var group sync.WaitGroup
+	for i, posted := range records {
+		group.Go(func() { attempts[i] = s.prepare(ctx, posted) })
+	}
+	group.Wait()
+	if !wasRead && s.keys.keyLog.wasRead.Load() {
+		return s.prepareAll(ctx, records)
+	}
+	return attempts
 }
 
 // conclude waits for the outcome of an attempt, which has been submitted if it is new.

@@ -59,7 +59,7 @@ func TestAnswersThatComeBeforeTheirReceiptAreKept(t *testing.T) {
 	for name, journal := range map[string]struct{ before, after func(*Gateway) }{
 		"Absent":    {nothing, nothing},
 		"Pending":   {post, deliver},
-		"TakenBack": {post, func(g *Gateway) { g.sender.takeBack(bob, g.client.Pending()[0]) }},
+		"TakenBack": {post, func(g *Gateway) { g.sender.takeBack(&record{To: bob}, g.client.Pending()[0]) }},
 		"Unknown":   {func(g *Gateway) { post(g); g.end(unknown) }, nothing},
 		"Refused":   {func(g *Gateway) { g.keys.keyLog.refused[0].Store(true); post(g) }, nothing},
 	} {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
@@ -46,6 +47,49 @@ func (s *sender) takeOver(ctx context.Context, a *attempt) {
 	if a.err == nil {
 		a.known, a.err = s.keys.current(a.posted.Key)
 	}
+}
+
+// takeOverQueue is takeOver for the end of a recipient's queue, which was posted before the log had been read.
+// The records stay pending meanwhile, and new posts are refused, so that no free key overtakes a claimed one.
+// The caller has the recipient's turn.
+func (s *sender) takeOverQueue(to client.Identity, count int) error {
+	var records []*record
+	err := s.journal.db.View(func(tx *boltfile.Tx) (err error) {
+		records, err = lastQueued(tx, to, count)
+		return err
+	})
+	if err != nil {
+		return s.journal.mustSave(err)
+	}
+	if !slices.ContainsFunc(records, func(r *record) bool { return s.claimed(r) != nil }) {
+		return s.signAnew(to, count)
+	}
+	s.turns.of(to).unsent = records
+	go func() {
+		for _, r := range records {
+			if known := s.claimed(r); known != nil {
+				s.takeOver(s.keys.open, &attempt{posted: r, known: known})
+			}
+		}
+		defer s.turns.take(to)()
+		if s.keys.open.Err() == nil && s.signAnew(to, len(s.turns.of(to).unsent)) == nil { // or the gateway is closed
+			for _, r := range records {
+				s.dropBody(r.Key, r.Body)
+			}
+		}
+	}()
+	return nil
+}
+
+// claimed returns what the log says of a record's key, if that is a claim for the same message, and otherwise nil.
+func (s *sender) claimed(r *record) *record {
+	e, stage := s.keys.inLog(r.Key)
+	if stage != keylog.Claimed || e.To != r.To || e.Digest != r.Digest {
+		return nil
+	}
+	known := &record{Key: r.Key}
+	known.adopt(&e)
+	return known
 }
 
 var errNoOrigin = errors.New("its claim is from an earlier release, and lacks the envelope's time")

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"net/http"
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
@@ -37,11 +35,4 @@ func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 			u.forget(1)
 		}
 	})
-}
-
-// Otherwise the post would get a 202 that is taken back, and the new keys behind it would leave first.
-func TestTheFirstPostWaitsForTheLog(t *testing.T) {
-	g := open(t, offline(t))
-	g.keys.reread = func(context.Context) error { g.hear(claimOfA); return nil }
-	g.expect(t, http.StatusGone, "POST", "hello")
 }

@@ -44,6 +44,7 @@ func TestApplications(t *testing.T) {
 		{"a gateway stamps its receipts as it stops", gatewayStampsItsReceiptsAsItStops},
 		{"gateways of two devices send a key once", gatewaysOfTwoDevicesSendAKeyOnce},
 		{"a gateway sends what a lost copy had claimed", gatewaySendsWhatALostCopyHadClaimed},
+		{"a gateway sends a lost backlog that is posted at its start", gatewaySendsALostBacklogThatIsPostedAtItsStart},
 		{"a gateway sends a lost file that is posted again", gatewaySendsALostFileThatIsPostedAgain},
 		{"a gateway sends a lost backlog that is posted again", gatewaySendsALostBacklogThatIsPostedAgain},
 		{"a gateway outgrows its mailbox", gatewayOutgrowsItsMailbox},

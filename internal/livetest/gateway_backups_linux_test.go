@@ -184,6 +184,21 @@ func gatewaySendsWhatALostCopyHadClaimed(l *live) {
 	b.hasArrivedOnce(read)
 }
 
+// A gateway without a state takes a second to find its log. The batch comes before that, and has new keys at its end.
+func gatewaySendsALostBacklogThatIsPostedAtItsStart(l *live) {
+	l.name("me", "00")
+	g := l.gateway()
+	b := g.postBacklog("n")
+	g.kill()
+	l.check(os.RemoveAll(l.stateOf("me", "gateway")))
+	b.keys = append(b.keys, "new-1", "new-2")
+	read := make(chan error, 1)
+	go func() { read <- b.readAll() }()
+	g.start()
+	g.fetch(http.StatusOK, "POST", "/v1/batches?wait=0", "", b.batch())
+	b.hasArrivedOnce(read)
+}
+
 // The state is lost while the file's last parts wait for room, which earlier messages take.
 func gatewaySendsALostFileThatIsPostedAgain(l *live) {
 	const earlier = 12
