@@ -110,3 +110,5 @@ A POST still takes three receipts' time. No further format would shorten that:
 
 The claim cannot overlap the message. If the message arrives and the claim is lost with the gateway, nothing in the network names the key, and a copy sends it again.
 The claim itself takes two rounds, an outbox's and an inbox's, where one would do if members kept registers that a client writes directly.
+
+The simulator does not run the log yet. `internal/protocol/keylog` has the pages, the set of keys and a copy's decisions, without I/O or a clock. The order of the steps, the writers and the cleaning are still blocking code in `internal/gateway`.

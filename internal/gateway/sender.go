@@ -108,7 +108,8 @@ func (s *sender) resumeQueue(records []*record, sendings []*client.Sending) erro
 
 // handOn gives the client the end of a recipient's queue. Callers may have been told that it is pending, so what there is no room for waits.
 func (s *sender) handOn(to client.Identity, records []*record) error {
-	s.turns.of(to).unsent = nil
+	turn := s.turns.of(to)
+	turn.unsent, turn.room = nil, 0
 	var handed []held
 	for i, r := range records {
 		sending, err := s.queue(expired(errBacklog), r)

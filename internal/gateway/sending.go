@@ -93,13 +93,17 @@ func (s *sender) submit(records ...*record) error {
 	defer cancel()
 	to := records[0].To
 	defer s.turns.take(to)()
+	turn := s.turns.of(to)
 	fresh, err := s.journal.begin(records...)
 	switch {
 	case err != nil || len(fresh) == 0:
 		return s.journal.mustSave(err)
 	case full:
 		return s.journal.mustSave(s.journal.refuseAll(fresh, errLogFull))
-	case len(s.turns.of(to).unsent) > 0:
+	case len(fresh) <= turn.room:
+		turn.unsent, turn.room = append(turn.unsent, fresh...), turn.room-len(fresh)
+		return nil
+	case len(turn.unsent) > 0:
 		return s.journal.mustSave(s.journal.refuseAll(fresh, errBacklog))
 	}
 	return s.hand(patience, fresh)

@@ -50,7 +50,7 @@ func (s *sender) takeOver(ctx context.Context, a *attempt) {
 }
 
 // takeOverQueue is takeOver for the end of a recipient's queue, which was posted before the log had been read.
-// The records stay pending meanwhile, and new posts are refused, so that no free key overtakes a claimed one.
+// The records stay pending meanwhile, and new posts wait behind them, so that no free key overtakes a claimed one.
 // The caller has the recipient's turn.
 func (s *sender) takeOverQueue(to client.Identity, count int) error {
 	var records []*record
@@ -64,7 +64,8 @@ func (s *sender) takeOverQueue(to client.Identity, count int) error {
 	if !slices.ContainsFunc(records, func(r *record) bool { return s.claimed(r) != nil }) {
 		return s.signAnew(to, count)
 	}
-	s.turns.of(to).unsent = records
+	turn := s.turns.of(to)
+	turn.unsent, turn.room = slices.Clip(records), maxBatch
 	go func() {
 		for _, r := range records {
 			if known := s.claimed(r); known != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
@@ -35,4 +36,24 @@ func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 			u.forget(1)
 		}
 	})
+}
+
+// No node answers, so the claim of "a" is repeated until the gateway closes.
+func TestPostsWaitBehindAnEarlyOneWhoseClaimIsRepeated(t *testing.T) {
+	config := offline(t)
+	g := open(t, config)
+	g.expect(t, http.StatusAccepted, "POST", "hello")
+	first, claim := g.client.Pending()[0], claimOfA.Entries[0]
+	claim.Salt, claim.Place = first.Message.Salt, placeOf(first, nil)
+	g.hear(keylog.Contents{Entries: []keylog.Entry{claim}})
+	check(t, g.sender.takeBack(&record{To: bob, early: true}, first))
+	later := g.call("POST", "http://localhost/v1/messages?wait=0&to="+bob.String(), "later", "Idempotency-Key", "b")
+	if signed := len(g.client.Pending()); later.Code != http.StatusAccepted || signed > 0 {
+		t.Errorf("the later post gets %d, and %d messages are signed", later.Code, signed)
+	}
+	g.expect(t, http.StatusAccepted, "GET")
+	check(t, g.Close())
+	if signed := len(open(t, config).client.Pending()); signed != 2 {
+		t.Errorf("after a restart %d messages are on their way", signed)
+	}
 }

@@ -9,7 +9,8 @@ import (
 // turn gives the journal and the client the same order of one recipient's messages.
 type turn struct {
 	sync.Mutex
-	unsent []*record // the end of the queue, if the client has no room for it yet
+	unsent []*record // the end of the queue, if the client has no room for it yet, or claims in it are being repeated
+	room   int       // for further records in unsent
 	users  int       // that hold it or wait for it; turns.mu guards this
 }
 

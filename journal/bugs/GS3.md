@@ -11,7 +11,7 @@ State: fixed.
 **Fix.** A claim has its message's place and salt, and encryption is deterministic. So a copy that is given the content signs the very same message, and sends it as a backup would (`Original.Repeat`). That first served only plain messages.
 In [format 5](../gateway-keys.md#format-5) a claim also has its envelope's time, a file's first number, and, if it begins a stream, its order. So any backlog that is posted again in order arrives, once and in order. A file goes on behind the last part that has a receipt.
 
-A batch that came before the log had been read got `unknown` for its claimed keys, and its new keys overtook them. Such posts now stay pending while their claims are repeated, and further posts to that recipient get 429 meanwhile. New keys still overtake a claim that gets 410, as when its recipient has no room for 10 s.
+A batch that came before the log had been read got `unknown` for its claimed keys, and its new keys overtook them. Such posts now stay pending while their claims are repeated, and up to 1,000 further posts to that recipient wait behind them. Those first got 429, which `TestApplications/a_gateway_keeps_its_word_through_random_faults` found. New keys still overtake a claim that gets 410, as when its recipient has no room for 10 s.
 We first had the first posts wait up to 5 s for the log. A gateway that was killed 20 times in a few seconds then took only 8 messages.
 
 These keys still get 410, which says that the gateway can get no receipt:

@@ -8,11 +8,11 @@ State: limit. [A later attempt](../impossible.md#every-witness-has-forgotten) fo
 
 **Cause.** The rollback lost pages of the log. The gateway still had them in memory, and nothing wrote them back.
 
-**Fix.** In part. When one of the log's clients reports a rollback, the gateway writes all that it knows of the log again, in steps. A full log waits for room first. A first version read the log between steps, which waited 30 s for the lost letters, so restoring now comes before any reading to clean.
+**Fix.** In part. When one of the log's clients reports a rollback, the gateway writes what the log has lost again ([KL6](KL6.md)). A first version read the log between steps, which waited 30 s for the lost letters, so restoring now comes before any reading to clean.
 
 A writer notices at its next page, if its own stream has lost some. So keys stay out of the log if the gateway stops before it has noticed and written all, or if only an earlier run or another copy wrote the lost pages.
 The journal still knows them, and a call about a delivered key puts that one back. Writing back the whole journal at each start was not built: the journal does not say which log a key was in, so that would fill a new `--key-log` with the keys of the old.
 
 **Test.** `TestALogThatIsRolledBackIsWrittenAgain`. The case above was run again on real processes, but takes five minutes and is not in CI. `TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages` shows the limit.
 
-**Cost.** One more copy of what the log says, until it is cleaned.
+**Cost.** A reading of the log.
