@@ -12,7 +12,9 @@ State: open.
 
 **A further case.** At 0c842e29, seed 1126 of `sim --users` fails P5. A newcomer knows the newest key of one half of a merge, and asks about an address in the other half. The answer repeats the link to the key that it has named. The cause was not traced.
 
-**Test.** `TestNoLinkComesTwiceInAMerge`, in the simulator, is expected to fail.
+**A client that compares branches.** A client that holds an unproved link, and then takes a base beyond it, asks for the skipped chain (`compareBranches`, in both clients). A request cannot say where the answer is to end. So the answer repeats the links that came after the base, of which a table allows eight. The check of P5 misses that on the first page, since the client asks at the very moment at which it learns those links. It would see a later page. That fits one failure of `TestFullMachines/ForgersAndJoins`, whose stale clients are offered forks across 200 links, but that run was not replayed. A fix needs a field in `Prove` for the last key that is wanted.
+
+**Test.** `TestNoLinkComesTwiceInAMerge` and `TestAClientThatComparesBranchesGetsNoLinkTwice`, in the simulator, are expected to fail.
 
 **Cost.** None.
 

@@ -99,7 +99,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client, by a name, to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)
 - [HG120](HG120.md): After a merge a member can hold three copies of mail that went from one half to the other, until its next sweep. That costs only disk. (`TestAMergeLeavesNoThirdCopyOfMail`)
-- [K43](K43.md): A node, and very rarely a client, is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth. (`TestNoLinkComesTwiceInAMerge`)
+- [K43](K43.md): A node, and very rarely a client, is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth. (`TestNoLinkComesTwiceInAMerge`, `TestAClientThatComparesBranchesGetsNoLinkTwice`)
 
 ## In the tests
 

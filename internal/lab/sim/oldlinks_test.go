@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
@@ -102,4 +105,45 @@ func TestNoLinkComesTwiceInAMerge(t *testing.T) {
 		err = fmt.Errorf("nodes were sent %d links that they had", *old)
 	}
 	knownbug.Expect(t, "K43", "links that they had", err)
+}
+
+// A client holds a link that it could not prove, and then gets a base and the link after that. It asks for the chain
+// that the base has skipped, to look for a fork. The answer does not end at the base.
+func TestAClientThatComparesBranchesGetsNoLinkTwice(t *testing.T) {
+	t.Parallel()
+	w := aged(1, false)
+	recipient := w.NewApp(Prefix("11"))
+	idle, busy := w.NewApp(Prefix("00")).Open(recipient), w.NewApp(Prefix("00")).Open(recipient)
+	send := func(s *Stream) {
+		s.Send(1, 100)
+		w.Drain()
+		w.Run(5 * time.Second)
+	}
+	send(idle)
+	held := w.Section(recipient.Address)
+	for _, handovers := range []int{atlas.MaxPushed + 2, 1} { // the table lists the last key but one
+		for range handovers {
+			before := w.Section(recipient.Address).Ref
+			w.JoinUnder(Prefix("110"))
+			w.Await("a handover", time.Minute, func() bool { return w.Section(recipient.Address).Ref != before })
+		}
+		send(busy)
+	}
+	link, _ := w.archived(w.Members(recipient.Address)[0]).Successor(held.Ref.ID)
+	verdict := idle.from.machine.Verifier().Offer(w.Now(), &chain.Proof{Links: []chain.Link{*link}})
+	if !clientcore.IsMissing(verdict) {
+		t.Fatalf("the verdict on a link without a trail is %v", verdict)
+	}
+	var got int
+	idle.told = func(result clientcore.Result) {
+		if delivered, ok := result.(clientcore.Delivered); ok {
+			got = delivered.Cost.Links
+		}
+	}
+	send(idle)
+	if w.failed() {
+		t.Fatal(w.violation)
+	}
+	lacked := int(w.Section(recipient.Address).Generation-held.Generation) - 1
+	knownbug.Expect(t, "K43", "it got", knownbug.If(got > lacked, "it got %d links, and lacked %d", got, lacked))
 }
