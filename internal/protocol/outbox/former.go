@@ -51,10 +51,8 @@ func (r *Receipts) renewFor(id call.ID, request call.Receipt, position mail.Posi
 	hashes := position.Number - min(request.Number, position.Number)
 	r.Env.Charge(r.Env.Cause.Host, quota.Lookup*time.Duration(min(hashes, mail.Window)))
 	waiting.calls = append(waiting.calls, waitingCall{id, request})
-	if len(waiting.calls) == 1 || request.Absent != 0 { // each nonce needs a claim of its own
-		r.Env.Charge(r.Env.Cause.Host, delivery.ResendWork)
-		r.AskAgain(name.Recipient, name, position)
-	}
+	r.Env.Charge(r.Env.Cause.Host, delivery.ResendWork)
+	r.AskAgain(name.Recipient, name, position) // The answer to an earlier call may not do for this one.
 }
 
 // Renewed takes an inbox's attestation that may be the answer to renewFor.
@@ -69,25 +67,36 @@ func (r *Receipts) Renewed(from quorum.PublicKey, receipt *mail.Attestation) {
 	})
 }
 
-// endRenewal answers a stream's calls. The receipt may be nil.
+// endRenewal answers those of a stream's calls that an attestation is for. The others wait on, since a liar may
+// replay an old one. With no attestation it refuses them all.
 func (r *Receipts) endRenewal(name mail.Stream, receipt *mail.Attestation) {
 	waiting := r.renewals[name]
 	if waiting == nil {
 		return
 	}
-	r.Env.Stop(&waiting.timer)
-	delete(r.renewals, name)
+	var left []waitingCall
 	for _, c := range waiting.calls {
-		if receipt == nil || !c.answeredBy(receipt.Position) {
+		switch {
+		case receipt == nil:
 			r.Env.Refuse(c.id, mail.ErrPending)
-			continue
+		case c.answeredBy(receipt.Position):
+			r.answerRenewal(c, receipt)
+		default:
+			left = append(left, c)
 		}
-		answer := call.Delivered{Attestation: *receipt, Proof: r.calls.proof(receipt, c.request.Known)}
-		if c.request.Renew {
-			for _, step := range r.calls.hashes(name, c.request.Number, receipt.Position.Number) {
-				answer.Recounted = append(answer.Recounted, step.Content)
-			}
-		}
-		r.Env.Reply(c.id, answer, true)
 	}
+	if waiting.calls = left; len(left) == 0 {
+		r.Env.Stop(&waiting.timer)
+		delete(r.renewals, name)
+	}
+}
+
+func (r *Receipts) answerRenewal(c waitingCall, receipt *mail.Attestation) {
+	answer := call.Delivered{Attestation: *receipt, Proof: r.calls.proof(receipt, c.request.Known)}
+	if c.request.Renew {
+		for _, step := range r.calls.hashes(receipt.Stream, c.request.Number, receipt.Position.Number) {
+			answer.Recounted = append(answer.Recounted, step.Content)
+		}
+	}
+	r.Env.Reply(c.id, answer, true)
 }
