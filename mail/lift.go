@@ -56,12 +56,29 @@ func Ceiling(rank uint64) uint64 {
 type Lift struct {
 	Number uint64
 	SignedRank
+	// Previous and Content lead to the Hash that is signed. Without them a liar could give the lift any number and stream.
+	Previous, Content quorum.Hash
+}
+
+// Lift returns the Lift of a message whose rank is one, given the message's position.
+func (m *Message) Lift(position Position) Lift {
+	return Lift{position.Number, SignedRank{m.Rank, position.Hash, m.Signature}, m.After.Hash, m.Content()}
+}
+
+// Position returns that of the lifted message.
+func (l Lift) Position() Position { return Position{l.Number, l.Hash} }
+
+// In reports whether l's hash is that of a message with l's number in a stream, or l is none. It checks no signature.
+func (l Lift) In(n *chain.Network, s Stream) bool {
+	return l == Lift{} || Position{l.Number - 1, l.Previous}.Next(n, s, l.Content) == l.Position()
 }
 
 // Code implements the canonical encoding, of a lift that is not zero.
 func (l *Lift) Code(c *wire.Coder) {
 	c.Uint(&l.Number)
 	l.SignedRank.Code(c)
+	l.Previous.Code(c)
+	l.Content.Code(c)
 	c.Require(l.Number > 0 && IsLift(l.Rank), "it is no lift")
 }
 

@@ -267,6 +267,28 @@ func (e *encodings) addMail(b *chaintest.Builder) {
 	receipt := mail.Receipt{Message: first, Later: []quorum.Hash{sha256.Sum256(nil)}, Attestation: attest(b, b.At("*"), claim, 3)}
 	e.add("second of three claims", "Attestation", &receipt.Attestation, receipt.Attestation.Digest(n))
 	e.add("for the first message", "Receipt", &receipt, quorum.Hash{})
+	e.addLift(b, stream, first)
+}
+
+// addLift adds a guess that follows a position, and all that is signed to lift it.
+func (e *encodings) addLift(b *chaintest.Builder, stream mail.Stream, after mail.Position) {
+	n, alice := b.Network, secretOf("alice")
+	m, position := mail.NewMessage(n, alice, stream, after, []byte("slow"))
+	m.SetRank(n, alice, mail.RankStep+mail.GuessMark)
+	e.add("a guess", "Message", &m, m.Signs(n, position))
+	rank := mail.LiftAbove(mail.Ceiling(2*mail.RankStep + mail.GuessMark))
+	question := call.Question{
+		Asker: alice.Public(), Key: b.Head(stream.Owner(mail.Outbox)).Ref, Streams: []mail.Stream{stream},
+		Floor: m.Rank - 1, Announces: mail.Announce(n, alice, position, rank),
+	}
+	marks := call.Marks{Question: question, Signature: n.Sign(alice, question.Digest(n))}
+	e.add("that announces its lift above the guess 2560", "Marks", &marks, question.Digest(n))
+	absent := mail.Claim{Box: mail.Inbox, Stream: stream, Position: mail.AbsentPosition(position.Number, 1<<63+7)}
+	e.add("that the guess is absent, for the nonce 2^63+7", "Claim", &absent, n.Digest("claim", &absent))
+	m.SetRank(n, alice, rank)
+	e.add("the guess, lifted", "Message", &m, m.Signs(n, position))
+	lifted := mail.Claim{Box: mail.Inbox, Stream: stream, Position: position, Full: true, Lift: m.Lift(position)}
+	e.add("with that lift", "Claim", &lifted, n.Digest("claim", &lifted))
 }
 
 // attest certifies a claim in a batch of three, so that its path turns both ways.
@@ -278,7 +300,14 @@ func attest(b *chaintest.Builder, key chain.Trusted, claim mail.Claim, signers i
 func malformed() []value {
 	hash := make([]byte, 32)
 	renewal := slices.Concat(hash, blob{0, 0}, hash, blob{0x81, 0x80, 0x80, 0x80, 0x30}, hash, hash, hash)
+	lifting := func(number, rank uint64) []byte {
+		claim := wire.Encode(&mail.Claim{Box: mail.Inbox, Position: mail.Position{Number: 1}})
+		return slices.Concat(claim[:len(claim)-2], blob{2, byte(number), byte(rank)}, make(blob, 5*32), blob{0})
+	}
 	return []value{
+		{Name: "a lift beyond its position", Type: "Claim", Bytes: lifting(2, 2)},
+		{Name: "a lift of no message", Type: "Claim", Bytes: lifting(0, 2)},
+		{Name: "a lift with an odd rank", Type: "Claim", Bytes: lifting(1, 3)},
 		{Name: "nothing", Type: "uint", Bytes: blob{}},
 		{Name: "padded with a zero", Type: "uint", Bytes: blob{0x80, 0}},
 		{Name: "2^64", Type: "uint", Bytes: append(bytes.Repeat([]byte{0x80}, 9), 2)},

@@ -5,6 +5,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type SignedRank, streamID, type Word } from "../src/mail.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
+import { isLift } from "../src/guess.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
 import { tallyCleared } from "../src/rankcheck.js";
@@ -325,6 +326,48 @@ describe("across restarts", { timeout: 600_000 }, () => {
       await sleep(1_000); // by when every member has it
     }
     assert.deepEqual((await drain(bob)).map(({ data }) => new TextDecoder().decode(data)), texts);
+  });
+
+  /** Sends a message by a clock that is a minute ahead. */
+  async function sendAhead(t: TestContext, sender: Client, to: string, content: string) {
+    const { now } = Date;
+    const clock = t.mock.method(Date, "now", () => now() + 60_000);
+    return sender.send(to, content, { onSaved: () => clock.mock.restore() });
+  }
+
+  test("a first guess that is high enough asks no quorum", async (t) => {
+    const [sender, bob] = [await open(t, new Identity()), new Identity()];
+    const calls = t.mock.method(globalThis, "fetch");
+    assert.equal((await sender.send(`${bob}`, "1")).receipt.attestation.claim.lift, undefined);
+    assert.deepEqual(calls.mock.calls.map(({ arguments: [url] }) => `${url}`).filter((url) => url.endsWith("/Marks")), []);
+  });
+
+  for (const before of [[], ["0"]]) {
+    test(`a guess after ${before.length} messages is lifted above a faster clock's, and its stream guesses no more`, async (t) => {
+      const [alice, bob, store] = [new Identity(), await open(t, new Identity()), memoryStore()];
+      const [slow, fast, to] = [await open(t, alice, { store }), await open(t, alice), `${bob.identity}`];
+      for (const content of before) await slow.send(to, content);
+      await sendAhead(t, fast, to, "1");
+      const [{ receipt }] = await Promise.all([slow.send(to, "2"), slow.send(to, "3")]);
+      const { lift } = receipt.attestation.claim;
+      assert.ok(lift?.hash === receipt.message.hash && isLift(lift.rank));
+      await fast.send(to, "4");
+      assert.deepEqual((await slow.send(to, "5")).receipt.attestation.claim.lift, lift);
+      await fast.send(to, "6");
+      await slow.close();
+      await (await open(t, alice, { store })).send(to, "7");
+      assert.deepEqual((await drain(bob)).map(text), [...before, ..."1234567"]);
+    });
+  }
+
+  test("a copy that has only the guess gets the receipt of its lift, and moves nothing", async (t) => {
+    const [alice, bob, [store, copy]] = [new Identity(), await open(t, new Identity()), copiedAt(1)];
+    const [fast, to] = [await open(t, alice), `${bob.identity}`];
+    await sendAhead(t, fast, to, "1");
+    await (await open(t, alice, { store })).send(to, "2");
+    await fast.send(to, "3");
+    await (await open(t, alice, { store: copy })).send(to, "4");
+    assert.deepEqual((await drain(bob)).map(text), [..."1234"]);
   });
 
   test("a busy client's message is read after what a client with a faster clock has had a receipt for", async (t) => {

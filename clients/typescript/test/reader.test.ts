@@ -8,10 +8,11 @@ import { Ref } from "../src/chain.js";
 import { Assembler, Bindings } from "../src/assemble.js";
 import { bulkOver } from "../src/bulk.js";
 import { partSize, plaintextOf } from "../src/envelope.js";
+import { guessMark } from "../src/guess.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, type Mail, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
-import { Attestation, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream, type Word } from "../src/mail.js";
+import { Attestation, type Claim, contentOf, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream, type Word } from "../src/mail.js";
 import { Order } from "../src/order.js";
 import { Deadline } from "../src/patience.js";
 import { tallyStanding } from "../src/rules.js";
@@ -367,12 +368,12 @@ function chainOf(nonce: number, from: bigint, before: Message[], payloads: Itera
 }
 
 /** Returns a chain's messages after one number and up to another as a run, of a sequel unless the first is 0. */
-function runsOf(chain: Message[], base = 0, upTo = chain.length) {
+function runsOf(chain: Message[], base = 0, upTo = chain.length, lift?: Claim["lift"]) {
   if (upTo === base) return [];
   const stream = base ? sequelOf(chain[0]!.stream, chain[base]!.after) : chain[0]!.stream;
   const own = chain.slice(base, upTo).map((message, at) =>
     ({ ...message, stream, after: at ? { ...message.after, number: BigInt(at) } : start }));
-  const claim = { box: "inbox" as const, stream, position: positionOf(zeros, own.at(-1)!), full: false, crowded: false };
+  const claim = { box: "inbox" as const, stream, position: positionOf(zeros, own.at(-1)!), full: false, crowded: false, lift };
   const certificate = { signers: [0], joint: false, signatures: [zeros + zeros] };
   const attestation = base64.encode(encode(Attestation, { claim, key: home, path: [], certificate }));
   return [{ messages: own.map((message) => base64.encode(encode(Message, message))), attestation }];
@@ -420,6 +421,15 @@ test("mail that returns before its reader is in order, whatever its ranks", asyn
     const runs = [...runsOf(chain, 7), ...runsOf(chain, 5, 7), ...runsOf(chain, 0, 6)];
     assert.deepEqual(await restartingReader(t)(...runs), [..."12345678"]);
   }
+});
+
+test("a guess that a member serves is read with the lift that its claim carries", async (t) => {
+  const now = rankAt(Date.now());
+  const [other, guess, rank] = [chainOf(1, now + rankAt(5), [], "1"), chainOf(2, now + guessMark, [], "2"), now + rankAt(5) + 2n];
+  const position = positionOf(zeros, guess[0]!);
+  const lift = { ...position, rank, signature: alice.sign(messageDigest(zeros, position, rank)), previous: zeros, content: contentOf(guess[0]!) };
+  assert.deepEqual(await restartingReader(t)(...runsOf(guess), ...runsOf(other)), ["2", "1"]);
+  assert.deepEqual(await restartingReader(t)(...runsOf(guess, 0, 1, lift), ...runsOf(other)), ["1", "2"]);
 });
 
 test("a file that a gap has divided arrives whole", async (t) => {

@@ -4,6 +4,7 @@ import { describe, test } from "node:test";
 import { hex } from "@scure/base";
 import { Busy, busyDigest } from "../src/busy.js";
 import * as chain from "../src/chain.js";
+import { absentHash, ceiling, isGuess, liftAbove } from "../src/guess.js";
 import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.js";
 import { DeviceRule, listDevices } from "../src/devicelist.js";
 import * as mail from "../src/mail.js";
@@ -13,7 +14,7 @@ import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soonSignedBy, soundKey } from "../src/quorum.js";
 import { latest, Revision, revisionID } from "../src/revision.js";
 import { MissingError, Verifier } from "../src/verifier.js";
-import { bytes, type Codec, decode, encode, InvalidError, uint, utf8 } from "../src/wire.js";
+import { bytes, type Codec, decode, digest, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
@@ -66,6 +67,17 @@ describe("encoding", () => {
       if (value.digest) assert.equal(digests[value.type]!(read(value)), value.digest);
     });
   }
+
+  test("the lift follows from its guess", () => {
+    const named = (name: string) => read(golden.values.find((value: { name: string }) => value.name.startsWith(name)));
+    const [guess, lifted, claim] = ["a guess", "the guess, lifted", "with that lift"].map(named);
+    const position = mail.positionOf(network.id, guess);
+    assert.ok(isGuess(guess.rank));
+    assert.equal(lifted.rank, liftAbove(ceiling(2560n)));
+    assert.equal(named("that announces").question.announces.hash, digest(network.id, "lift", mail.Position, position));
+    assert.equal(named("that the guess is absent").position.hash, absentHash(position.number, 2n ** 63n + 7n));
+    assert.equal(mail.rankUnder(claim, guess), lifted.rank);
+  });
 
   test("a move counts only if it is signed, for the listing, and the highest", () => {
     const move: Move = read(golden.values.find(({ type }: { type: string }) => type === "Move"));

@@ -50,7 +50,7 @@ func (h *holdings) checkBoxes(n *Node) {
 		if e.Held() <= stream.MaxRun && (at != e.Head || int64(size) != e.Bytes || !certified || !excused) {
 			w.fail(Durable, "%v has %s with %d bytes, but its messages reach %d with %d, or its marks are astray", n, describeBox(e), e.Bytes, at.Number, size)
 		}
-		if !e.Top.SignedBy(w.Network, e.Stream.Sender) || !e.Lift.SignedBy(w.Network, e.Stream.Sender) {
+		if !e.Top.SignedBy(w.Network, e.Stream.Sender) || !e.Lift.SignedBy(w.Network, e.Stream.Sender) || !e.Lift.In(w.Network, e.Stream) {
 			w.fail(Genuine, "%v has a rank in %s that its sender never signed", n, describeBox(e))
 		}
 		if e.Box == mail.Outbox && (e.Released.Number > 0 || e.Doubt == stream.Unconfirmed) && !e.Stream.IsRule() {

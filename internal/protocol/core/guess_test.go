@@ -23,7 +23,7 @@ func (w *network) guessed(s *writer, off time.Duration) []mail.Message {
 func (w *network) lifted(s *writer, guess []mail.Message, above uint64) ([]mail.Message, mail.Lift) {
 	m := guess[0]
 	m.SetRank(w.Network, s.secret, mail.LiftAbove(mail.Ceiling(above)))
-	return []mail.Message{m}, mail.Lift{Number: m.Number(), SignedRank: mail.SignedRank{Rank: m.Rank, Hash: s.at.Hash, Signature: m.Signature}}
+	return []mail.Message{m}, m.Lift(s.at)
 }
 
 // outrankedGuess has a fast clock's message delivered, and returns its rank, and another stream's guess below that.

@@ -113,10 +113,9 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 
 // noteRank follows a message that an outbox has taken, whose signature has been checked.
 func (e *Entry) noteRank(m *mail.Message, position mail.Position) {
-	rank := mail.SignedRank{Rank: m.Rank, Hash: position.Hash, Signature: m.Signature}
-	e.Top = e.Top.Join(rank)
+	e.Top = e.Top.Join(mail.SignedRank{Rank: m.Rank, Hash: position.Hash, Signature: m.Signature})
 	if e.noteGuess(m); mail.IsLift(m.Rank) {
-		e.takeLift(mail.Lift{Number: position.Number, SignedRank: rank})
+		e.takeLift(m.Lift(position))
 	}
 }
 

@@ -33,9 +33,9 @@ func (e *Entry) codeOutboxEnd(c *wire.Coder) {
 	}
 }
 
-// LiftSigned reports whether a lift is that of a box's sender, or is none.
+// LiftSigned reports whether a lift is that of a box's sender, for a message of the box's stream, or is none.
 func (s *Signatures) LiftSigned(e *Entry, lift mail.Lift) bool {
-	return lift == e.Lift || s.TopSigned(e.Stream, lift.SignedRank)
+	return lift == e.Lift || lift.In(s.net, e.Stream) && s.TopSigned(e.Stream, lift.SignedRank)
 }
 
 // takeLift joins a lift that has been checked, if the box reaches it.
@@ -112,7 +112,7 @@ func (l *Ledger) refutes(e *Entry, g guess, refounded time.Time) bool {
 	switch {
 	case g.number <= e.Certain().Number || g.rank < mail.RankAt(refounded.Add(-l.net.Params.Skew)):
 		return false
-	case e.Lift.Number == g.number && l.Holds(e, mail.Position{Number: g.number, Hash: e.Lift.Hash}):
+	case e.Lift.Number == g.number && l.Holds(e, e.Lift.Position()):
 		return false
 	}
 	// A lift's body without the lift would let a liar serve the guess.

@@ -142,6 +142,8 @@ func (d *Decoder) Attestation() Attestation {
 		d.need(number > 0 && rank%2 == 0 && rank%512 != 0, "lift")
 		d.Hash()
 		d.take(64)
+		d.Hash()
+		d.Hash()
 	}
 	if mark := d.uint(othersFollow); mark == othersFollow {
 		d.need(!a.Inbox && d.uint(Unlimited) > 0, "sum of other streams")
