@@ -140,7 +140,7 @@ func AbsentPosition(number, nonce uint64) Position {
 // Nobody could name it before the guess was signed. So all mail that had a receipt by then has been read.
 //
 // A stream's first message also follows mail that was only accepted. So its claim says how far the other streams have
-// come, by their sum as in Claim.Others.
+// come, by the sum of those that neither section has closed.
 func DrainedPosition(guess Position, others uint64) Position {
 	if guess.Number > 1 {
 		others = 0

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/wire"
@@ -79,12 +80,23 @@ func (e *Entry) AwaitedGuess() uint64 {
 }
 
 // Drained returns the position of the claim that would clear an outbox's guess. There is none for a stream's first
-// message while other streams await receipts.
+// message while mail of another stream may be accepted and has no receipt.
+//
+// The sum leaves out the closed streams, of which the destination knows nothing, and other abandoned guesses, which
+// would wait for each other.
 func (l *Ledger) Drained(e *Entry) (position mail.Position, settled bool) {
 	guess, _ := l.Position(e, e.AwaitedGuess())
-	others := l.Others(e)
-	return mail.DrainedPosition(guess, others), guess.Number > 1 || others != mail.Unsettled
+	position = mail.DrainedPosition(guess, l.Past(&e.Stream).Sum^e.share())
+	if guess.Number > 1 {
+		return position, true
+	}
+	pending := l.Totals.Pending(&e.Stream)
+	certified := func(nonce [8]byte) bool { return l.Sibling(&e.Stream, nonce).Certified.Number > 0 }
+	return position, len(pending) <= maxAbandoned && !slices.ContainsFunc(pending, certified)
 }
+
+// maxAbandoned bounds the outboxes that Drained looks up.
+const maxAbandoned = 256
 
 // Clears reports whether an attestation, if it is genuine, shows that an outbox's guess is in order as it stands.
 // Either a quorum has certified the guess without a lift, or the recipient has read all the sender's other mail.
