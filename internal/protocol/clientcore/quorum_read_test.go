@@ -15,8 +15,7 @@ func TestAQuestionIsAskedAgainSoonUnderABusySectionsNextKey(t *testing.T) {
 	r := newBusyRig(t, time.Minute)
 	r.backlog(0, 1)
 	r.answer(0, r.loaded()[0])
-	key := r.id.Secret.Public()
-	r.submit(r.machine.OpenStream(r.id, mail.Stream{Sender: key, Recipient: mail.AddressOf(key), Nonce: [8]byte{9}}, nil))
+	r.submitOrdered(mail.AddressOf(r.id.Secret.Public()))
 	r.step()
 	for answered := 0; answered < 7; r.wait(10 * time.Millisecond) {
 		for _, question := range made[call.Marks](r.rig)[answered:] {

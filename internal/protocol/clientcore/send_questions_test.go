@@ -13,9 +13,13 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// submitOrdered sends a message that must ask for its rank.
-func (r *rig) submitOrdered(to address.Address) {
-	r.submit(r.machine.OpenStream(r.id, mail.Stream{Sender: r.id.Secret.Public(), Recipient: to}, nil))
+// submitOrdered sends a message that must ask for its rank. It is held at first, so that it makes no guess.
+func (r *rig) submitOrdered(to address.Address) *clientcore.Stream {
+	s := r.machine.OpenStream(r.id, mail.Stream{Sender: r.id.Secret.Public(), Recipient: to, Nonce: [8]byte{9}}, nil)
+	r.id.Holds = true
+	r.step(clientcore.Submit{Stream: s, Signed: r.sign(s.Name(), s.Tail())}, clientcore.Release{Stream: s})
+	r.id.Holds = false
+	return s
 }
 
 // questionsAbout counts the calls about ranks so far, by recipient.

@@ -9,13 +9,11 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
-	"github.com/lanternet/lanternet/mail"
 )
 
 func TestAMessageThatCannotAskForItsRankSaysWhy(t *testing.T) {
 	r := newBusyRig(t, time.Second)
-	s := r.machine.OpenStream(r.id, mail.Stream{Sender: r.id.Secret.Public(), Recipient: address.Address{1}}, nil)
-	r.submit(s)
+	s := r.submitOrdered(address.Address{1})
 	expect := func(answer clientcore.Answer, cause string) {
 		t.Helper()
 		calls := made[call.Marks](r.rig)

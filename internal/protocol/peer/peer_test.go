@@ -17,6 +17,8 @@ func filled(v reflect.Value) {
 	case !v.CanSet():
 	case v.Type() == reflect.TypeFor[mail.Device]():
 		v.Set(reflect.ValueOf(mail.Device{Number: 1, Of: 2}))
+	case v.Type() == reflect.TypeFor[mail.Lift]():
+		v.Set(reflect.ValueOf(mail.Lift{Number: 1, SignedRank: mail.SignedRank{Rank: 2}}))
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			if name := v.Type().Field(i).Name; name != "Children" && name != "Half" { // these depend on a link's kind
