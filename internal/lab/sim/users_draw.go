@@ -67,7 +67,12 @@ const disasterName = "section-restore"
 // disaster backs all of a user's section up, and a little later puts it back, unless its key has changed.
 func (us *users) disaster() {
 	w, at := us.w, pick(us.dice, us.all).address
-	key, nodes := w.Section(at).Ref, w.Members(at)
+	key := w.Section(at).Ref
+	// Reserves go back too. Their counters would show the members' disks to be old, and those then wait for an operator.
+	nodes := slices.DeleteFunc(w.Nodes(), func(n *Node) bool {
+		status, _ := n.Status()
+		return status.Ref != key
+	})
 	for _, n := range nodes {
 		n.Backup()
 	}
