@@ -53,7 +53,7 @@ Most of what is left is rivals, withheld mail, replies, and files that a gap has
 
 ## What it found
 
-[DV90](bugs/DV90.md), in both clients, and a further case of [K43](bugs/K43.md). The other failures of the first seeds were the model's: users who never emptied a full mailbox, a slow line with an hour of mail, a block that came back with a restored section, `Late` on mail that another device had overtaken, and a quorum of old disks that [waits for its operators](bugs/WA78.md) because one member, or a reserve, had kept its disk.
+[DV90](bugs/DV90.md), in both clients, [US1](bugs/US1.md), and a further case of [K43](bugs/K43.md). The other failures of the first seeds were the model's: users who never emptied a full mailbox, a slow line with an hour of mail, a block that came back with a restored section, `Late` on mail that another device had overtaken, and a quorum of old disks that [waits for its operators](bugs/WA78.md) because one member, or a reserve, had kept its disk.
 
 **A slow line must bring packets.** At first it brought pieces of 16 KiB. In one seed a drain then saw no bytes for seconds, asked all 30 members, and never got a whole page. With pieces of 1,400 bytes that seed passes.
 
