@@ -10,8 +10,35 @@ import (
 	"testing"
 )
 
-// maxMethods is a hard limit. A type that owns one job seldom needs more than 40.
-const maxMethods = 100
+// maxMethods is enough for a type that owns one job.
+const maxMethods = 40
+
+// oversized are the types that have more, and how many. A count may only fall, and no type may be added.
+var oversized = map[string]int{
+	"chain.Verifier":                        89,
+	"chain/chaintest.Builder":               54,
+	"client.Client":                         59,
+	"cmd/lanternet.app":                     50,
+	"internal/daemon/transport.Transport":   42,
+	"internal/gateway.Gateway":              47,
+	"internal/lab/bench.run":                44,
+	"internal/lab/sim.Node":                 91,
+	"internal/lab/sim.World":                61,
+	"internal/protocol/agreement.Agreement": 62,
+	"internal/protocol/atlas.Atlas":         94,
+	"internal/protocol/clientcore.Machine":  48,
+	"internal/protocol/clientcore.Stream":   72,
+	"internal/protocol/clientcore.courier":  43,
+	"internal/protocol/clientcore.inbox":    58,
+	"internal/protocol/clientcore.reader":   48,
+	"internal/protocol/clientcore.section":  44,
+	"internal/protocol/inbox.Inbox":         53,
+	"internal/protocol/leader.Leaders":      78,
+	"internal/protocol/round.Rounds":        88,
+	"internal/protocol/space.Accounts":      44,
+	"internal/protocol/stream.Ledger":       55,
+	"internal/protocol/table.Table":         45,
+}
 
 var receiver = regexp.MustCompile(`(?m)^func \((?:\w+ )?\*?(\w+)`)
 
@@ -36,8 +63,15 @@ func TestNoTypeHasTooManyMethods(t *testing.T) {
 		t.Fatal("no methods were found")
 	}
 	for name, n := range methods {
-		if n > maxMethods {
-			t.Errorf("%s has %d methods: give one of its jobs to a type of its own", name, n)
+		if most := max(maxMethods, oversized[name]); n > most {
+			t.Errorf("%s has %d methods, and may have %d: give one of its jobs to a type of its own", name, n, most)
+		}
+	}
+	for name, had := range oversized { // or a type that has shrunk could grow again
+		if n := methods[name]; n <= maxMethods {
+			t.Errorf("%s has only %d methods now: take it out of oversized", name, n)
+		} else if n < had {
+			t.Errorf("%s has only %d methods now: lower its count in oversized", name, n)
 		}
 	}
 }
