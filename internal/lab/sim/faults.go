@@ -201,6 +201,7 @@ func (n *Node) Wipe() {
 }
 
 func (n *Node) replaceDisk(store *dedup.Memory) {
+	n.learnFrom(store)
 	n.disk, n.forgot, n.restored, n.replaced = &disk{Memory: store}, n.w.now, true, true
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -77,6 +78,17 @@ func (l *learning) when(parent quorum.Hash) time.Duration {
 		return at
 	}
 	return l.by
+}
+
+// learnFrom notes the links that a node gains with another disk. A backup has some if the node was wiped since.
+func (n *Node) learnFrom(next kv.Store) {
+	shelf := []byte{chainTable, linkShelf}
+	next.Scan(shelf, kv.Beyond(shelf), func(key, _ []byte) bool {
+		if _, held := n.disk.settled().Get(key); !held {
+			n.learned.note(n.host, quorum.Hash(key[len(shelf):]))
+		}
+		return true
+	})
 }
 
 // checkTurn takes a turn's writes and frames. It reads them on the lane, and observes only questions and answers.
