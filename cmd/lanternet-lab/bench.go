@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -115,6 +116,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) (_ *report.Summary, err 
 		}
 		defer pprof.StopCPUProfile()
 	}
+	debug.SetGCPercent(150) // Each collection holds the clients up. This is about what 100,000 of them allow in 20 GB.
 	return bench.Run(cmd.Context(), w, f.Options)
 }
 
