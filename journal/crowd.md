@@ -2,6 +2,68 @@
 
 **Decision.** The clients of one program hold one copy of each key, and each still verifies for itself. An idle client checks its key with one small call to one member. All who put the same question to a node share the one that it routes.
 
+Every figure is from one run, on three cores of a shared host. **100,000 clients have not been run.**
+
 ## The problem
 
 With 92,000 clients the lab's load generator filled five cores and 52 GB. The 1,150 nodes spent their time on routed questions for keys: see [CW1](bugs/CW1.md).
+
+Profiles with 5,000 clients showed where the generator's memory went.
+
+- Each client held each key twice, encoded and decoded, even keys that it had been handed ready-made. That is 2,846 bytes for a key, and the large network has about 46.
+- The emulated delay took 390 MB for 8,000 connections, in buffers and channels.
+- Every 45 s each idle client pinged up to three members, and was sent its section's census again, both encoded and readable.
+
+Its CPU has no such peak. Writes, the scheduler, the collector and signatures take about a tenth each.
+
+## The generator
+
+| Change | Gain |
+|---|---|
+| Keys are interned (`kv.Interned`), and a verifier keeps the keys that it is given | 414 bytes for a key, down from 2,846 |
+| The delay is a queue with a timer | Its buffers take 25 MB |
+| `Prove` leaves out a census that the client holds | The nodes' API bytes fell from 223 MB to 45 MB in the run below |
+| An idle client pings at its 1st, 2nd, 4th, 8th upkeep and so on | 15% fewer calls in that run |
+| The lab collects garbage just before time 0, and lets its heap grow by 150% | The last row below |
+
+The run has 110 nodes in four sections, 20,000 readers, 802 senders and 15 messages a second. Otherwise it is `stale-storm.json`, with no fork.
+Two cores of nodes cannot take 1,000 new readers a second, and collapsed when they were given those. So for these runs the lab was built to start a client every 4 ms, and a reader every 7. All four passed.
+
+| | Generator's cores | Its memory (MiB) | Nodes' cores | p99 (s) |
+|---|---|---|---|---|
+| Before, at 3b94ac2c | 0.87 | 3,034 | 1.53 | 1.9 |
+| With the first four changes | 0.83 | 1,895 | 1.67 | 1.8 |
+| And the generator alone on one core | 0.73 | 1,940 | 1.55 | 4.7 |
+| And with the last change, and other work that had landed meanwhile | 0.61 | 2,253 | 1.29 | 1.4 |
+
+**So the gain is in memory and bytes, and hardly in CPU.** We had expected the pings and the census to matter more. On one core each collection still fills the generator for a few seconds.
+
+Scaled to 100,000 clients that all read, the last row is 2.9 cores and 11 GB. The keys of 42 more sections add about 4.5 GB, and 230 more messages a second perhaps 0.6 cores.
+That fits four cores and 20 GB, with little to spare. In a collapse it would not: with hedged calls open, 20,802 clients had passed 3.3 GB when that run was stopped.
+
+## The nodes
+
+The simulator ran `stale-storm.json` with 30 messages a second, three times that for the first 10 s, 2% churn a minute and no fork. Its 400 nodes had 1.5 cores from 1 s on, which is too few. It was stopped before the mailboxes were read.
+
+| | At 5e367523 | With these changes |
+|---|---|---|
+| Calls of `Prove` | 31,670 | 15,532 |
+| Frames of routed questions, and of their answers | 19,512 | 3,355 |
+| Handshakes | 8,623 | 2,453 |
+| p50, p99 and slowest receipt (s) | 11.7, 49, 68 | 6.9, 32, 40 |
+
+The changes were not measured apart. With three cores and twice the mail, where the nodes keep up, the receipts came as before.
+
+- **Only questions in flight are shared.** A cache of answers would save more at the anchors. But a client that has just been shown a new key must not be told that nothing is new.
+- **A question about an expired key is shared only for the same address,** since that key may stand for many sections by now, and one of them may be dark.
+- **A delegate has 3 s, whatever the load.** At first it had the whole first attempt. On full machines that outlasts the client's 8 s, so one silent member kept a trail from every client.
+- **A delegate is asked only for the trail.** At first it was given the client's question, and sent its fellow links that the fellow had. The simulator's check of P5 caught that.
+- **On calm machines each member that has clients still routes its own question,** once for each key.
+
+## What is left
+
+**A reader's audit is nearly all that an idle client costs.** Every 14 s or so it opens a `Read` at another member. That takes about 0.5 ms of the node's CPU and 0.4 ms of the client's, and a sync of the node's disk, since the pass is recorded against replay.
+So 10,000 idle readers cost their section a third of a core and 700 syncs a second. Auditing more rarely, leaving the answer unsigned, or syncing later would each weaken a defence, so none was done.
+A call that only says whether there is new mail would need no record of its pass, and no hangup. That is the next thing to try.
+
+A reader's start also takes a quorum read, and a new client up to 50 pings. The lab now spaces its clients' starts, since a full generator made every member seem far.

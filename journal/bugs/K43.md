@@ -5,6 +5,7 @@ State: open.
 **Found by.** The review of 273faac, among what that build's documents and tests already admitted.
 
 **How it showed.** When a section yields, each of its members sends the link to each member of the sibling, so nearly all copies come to a node that has just had one. Of the links between honest nodes in 40 seeds of the campaign, 11,275 had been held for under a second, and 40 that a leader passed on to its members for longer. The simulator's check of the fifth promise also failed in one seed of some 900 with `--turmoil`, for a link in a `Tell`, and in one of 30 with restores, for a link in a `Release`. On an unfinished build, one plain seed also had a client sent a link that it had said it knew, just after a merge. None of the causes was found, and the last two no longer show at their seeds. [Later campaigns](../test-runs.md#open-failures) have failed in the same ways now and then. Seed 900457 at de02cb6d was traced to the `Release` in which a leader passes on new links.
+A client's case has been traced too. It holds a page of real links from its expired key, and then takes a base. `compareBranches` fetches the rest of the chain, whose last page runs on past the base. [CW2](CW2.md) removed one way to get that first page.
 
 **Cause.** A sender cannot tell a lost answer from a slow one, and P4 makes an asker ask again and ask several. Links that mail is waiting for are pushed, to save a round trip. A leader does not know what each member holds.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -154,6 +155,29 @@ func TestCrowd(t *testing.T) {
 		if len(w.events[ids[0]]) > 0 || !has[call.Proved](w, ids[1]) || !w.reopen(stale[0]).Table.Holds(far.Entry()) {
 			t.Errorf("they got %v and %v", w.events[ids[0]], w.events[ids[1]])
 		}
+	})
+	t.Run("AMemberThatHasSkippedLinksStillGivesItsTablesKey", func(t *testing.T) {
+		w := newRealNetwork(t, 2, 1)
+		member, far := w.nodes[1], w.nodes[3*realSeats:]
+		old := w.status(far[0]).Ref
+		w.turn(far[realSeats-1], core.Leave{})
+		w.run(10 * time.Second)
+		if proved, _ := w.prove(member, w.clientAt(member.Address, false), old.Prefix); proved.Key.Generation <= old.Generation {
+			t.Fatal("the member has not learned of a handover")
+		}
+		w.call(member, call.Prove{Address: old.Prefix.First(), Table: true, Start: true}) // which has the table admit the new key
+		entry, _ := w.reopen(member).Table.At(old.Prefix.First())
+		member.store.Delete(kv.Key(kv.Chain, []byte{'k'}, old.ID[:])) // as after a leap, its archive lacks the head's parent
+		client, _ := chain.NewVerifier(w.Network, kv.NewMemory())
+		client.Follow(member.Address, chain.Home)
+		client.Inherit([]*chain.Key{new(w.status(member).Key)})
+		routed := w.routedQuestions([]*node{member})
+		id := w.call(member, call.Prove{Address: old.Prefix.First(), Known: client.Known(old.Prefix), Table: true, Start: true})
+		w.run(time.Second)
+		if len(routed) > 0 {
+			t.Errorf("%d questions were routed", len(routed))
+		}
+		w.convinced([]call.ID{id}, entry.Ref, func() *chain.Verifier { return client })
 	})
 	t.Run("ACensusThatIsHeldIsLeftOut", func(t *testing.T) {
 		w := newNetwork(t, 0)

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -158,6 +159,9 @@ func (s *Server) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tel
 		known.Tips = nil // it holds those unproved, and needs the table's word for them
 	}
 	keys, bases, ok := s.atlas.TableBases(head.Ref, known)
+	if !ok && lapsed {
+		keys, bases, ok = s.entryAlone(ask)
+	}
 	if !ok || len(keys) == 0 {
 		s.serve(ask, reply)
 		return
@@ -174,6 +178,18 @@ func (s *Server) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tel
 		}
 		reply(tell)
 	})
+}
+
+// entryAlone returns the table's key at an address, if that will do for a client that holds no live one. It is for a
+// node that has skipped the links from that key to its own head, and would otherwise fetch the whole chain for the client.
+func (s *Server) entryAlone(ask *peer.Ask) ([]chain.Trusted, []chain.Base, bool) {
+	entry, _ := s.atlas.Table.At(ask.Address)
+	key, held := s.atlas.Table.Key(entry.ID)
+	if !held || !s.serves(key, ask) || slices.Contains(ask.Known.Heads, key.Ref) {
+		return nil, nil, false
+	}
+	base, listed := s.atlas.Table.Base(key)
+	return []chain.Trusted{key}, []chain.Base{base}, listed
 }
 
 // serves reports whether a key will be live at a client that asks about some address, whatever its clock.
