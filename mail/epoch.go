@@ -96,5 +96,13 @@ func (s *Stream) Writable(n *chain.Network, now time.Time) bool {
 // ClosedPosition is that of an outbox's claim that its stream is closed, and will never be certified again.
 var ClosedPosition = Position{Hash: quorum.Hash{1}}
 
+// ClosingPosition is that of an inbox's claim that asks to close the streams with some digest. Its first byte is fixed,
+// or a liar could try streams until the claim read as an AbsentPosition, which members sign for anyone.
+func ClosingPosition(streams quorum.Hash) Position {
+	const closingMark = 5
+	streams[0] = closingMark
+	return Position{Hash: streams}
+}
+
 // Closing reports whether a claim at this position is about closing or giving up streams, and so attests no message.
 func (p Position) Closing() bool { return p.Number == 0 && p != Position{} }

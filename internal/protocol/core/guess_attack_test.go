@@ -153,3 +153,40 @@ func TestAbandonedFirstGuessesLeaveTheirOutboxes(t *testing.T) {
 		})
 	}
 }
+
+// Any member may have the section sign that a message is absent. This one tries streams until its question about
+// closing them reads like that claim. The section is not short of room.
+func TestAClaimOfAbsenceIsNoQuestionAboutClosing(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	name := w.writer(0).stream
+	item := peer.Item{Update: stream.Update{Box: mail.Inbox, Stream: name}}
+	for i, absent := 0, false; i < 4096 && !absent; i++ {
+		padding := mail.Stream{Nonce: [8]byte{byte(i), byte(i >> 8)}}
+		item.Position = (&peer.AskClose{Streams: []mail.Stream{name, padding}}).Position(w.Network)
+		_, absent = item.Position.Absent()
+	}
+	if votes := w.votesAmong(w.nodes[seats:], item); votes > 0 {
+		t.Errorf("%d members sign it", votes)
+	}
+}
+
+// The source holds the guess's body when its lift comes. A sequel's claims carry no lift, so its body must.
+func TestALiftReachesASequel(t *testing.T) {
+	t.Parallel()
+	w, slow := losingALetter(t)
+	fast, lost := w.writer(1), slow.at
+	ahead := w.guessed(&fast, time.Minute)
+	w.must("the faster clock's message", w.try(ahead))
+	guess := w.guessed(&slow, 0)
+	w.votesAmong(w.nodes[:seats], outboxItem(&slow, guess, mail.Lift{}))
+	messages, lift := w.lifted(&slow, guess, ahead[0].Rank)
+	w.call(w.nodes[0], call.Send{Messages: messages})
+	w.run(3 * time.Minute)
+	for _, n := range w.nodes[seats:] {
+		held := stream.Open(w.Network, n.store).First(w.box(n, mail.Inbox, inSequel(slow, lost)), 0, 1, 1)
+		if len(held) != 1 || held[0].Rank != lift.Rank {
+			t.Errorf("a member holds %d messages, and not the lift", len(held))
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (m *AskClose) codeStreams(c *wire.Coder) { wire.List(c, &m.Streams, MaxClos
 
 // Position returns the one by which a claim names the streams.
 func (m *AskClose) Position(n *chain.Network) mail.Position {
-	return mail.Position{Hash: n.Digest("closing", wire.Func(m.codeStreams))}
+	return mail.ClosingPosition(n.Digest("closing", wire.Func(m.codeStreams)))
 }
 
 // Closed is a source's answer: an attestation at mail.ClosedPosition for each stream, all from one round.
