@@ -75,3 +75,26 @@ func TestAGuessThatHasArrivedIsNotLifted(t *testing.T) {
 		w.rawMailboxHas("1", "2")
 	})
 }
+
+// The sender stops before any member has taken the letter after its lift, and another client repeats that letter.
+func TestARepeatDisplacesNoLift(t *testing.T) {
+	inWorld(t, func(w *world) {
+		earlier := w.fromAFastClock("1")
+		w.do(func() { earlier.delivered++ })
+		var guess atomic.Pointer[mail.Message]
+		w.watchSends(func(send call.Send) error { guess.CompareAndSwap(nil, &send.Messages[0]); return nil })
+		c := w.connected(client.Config{Secret: alice()})
+		w.arrives(w.send(c, "2"))
+		w.watchSends(func(call.Send) error { return mail.ErrUnavailable })
+		m := w.send(c, "3").Message
+		w.must(c.Close())
+		w.watchSends(func(call.Send) error { return nil })
+		original := client.Original{
+			To: client.IdentityOf(bob()), Nonce: m.Stream.Nonce, After: m.After, Salt: m.Salt, ID: m.Position(w.chain.Network).Hash,
+		}
+		_, err := original.Repeat(w.within(time.Minute), w.connected(client.Config{Secret: alice()}), []byte("3"))
+		w.must(err)
+		w.do(func() { w.boxes[m.Stream].messages[0] = *guess.Load() })
+		w.rawMailboxHas("1", "2", "3")
+	})
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// Two clients of one identity are open together, and their clocks are behind its ranks.
 // hidingRanks is what a member says that lacks or hides the sender's ranks. An honest one stores an announcement.
 func hidingRanks(honest bool) func(*call.Word) bool {
 	return func(word *call.Word) bool {
@@ -22,6 +21,7 @@ func hidingRanks(honest bool) func(*call.Word) bool {
 	}
 }
 
+// Two clients of one identity are open together, and their clocks are behind its ranks.
 func TestClientsThatAreOpenTogether(t *testing.T) {
 	t.Run("AfterAnEarlierClientsClockWasAhead", func(t *testing.T) {
 		inWorld(t, func(w *world) {

@@ -23,7 +23,7 @@ func TestTheWorkForAMessage(t *testing.T) {
 		t.Fatal("the run failed")
 	}
 	// No work may move to the start unseen.
-	const opening = 116_000.0
+	const opening = 62_300.0
 	if got := float64(r.Startup[report.Frames]); got > opening*(1+tolerance) {
 		t.Errorf("the start takes %v frames, and took %v", got, opening)
 	}

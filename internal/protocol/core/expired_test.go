@@ -20,6 +20,11 @@ import (
 
 // reviveAll does what `lanternet checkpoint` does for every section that shows a renewal.
 func (w *network) reviveAll() {
+	w.confirmRenewals()
+	w.run(time.Minute)
+}
+
+func (w *network) confirmRenewals() {
 	anchor := w.genesis.Anchor(w.nodes[0].Key)
 	for _, n := range w.nodes {
 		if renewal := w.status(n).Renewal; renewal != nil {
@@ -29,7 +34,6 @@ func (w *network) reviveAll() {
 			}
 		}
 	}
-	w.run(time.Minute)
 }
 
 // A message is accepted, and the network then stops for three weeks before it is delivered. The attacker has one seat in
