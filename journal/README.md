@@ -26,7 +26,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Links from live keys need no trail](following.md)
 - [What a node pays for many sections](many-sections.md)
 - [The table of keys, and who walks a chain](table-of-keys.md)
-- [Leaping over a long chain](leaps.md)
+- [Leaping over a long chain](leaps.md), and [a review of that and of guesses](review-of-guesses-and-leaps.md)
 - [Proofs that nobody had checked](unchecked-proofs.md)
 - [First contact, and what the anchors and a client's own section are trusted for](first-contact.md)
 - [Succession of the network file](succession.md)
