@@ -27,10 +27,11 @@ type Skipped struct {
 
 // Leaps takes keys on the anchors' word, and keeps that word in memory for the other members.
 type Leaps struct {
-	atlas   *Atlas
-	env     *env.Env
-	leaps   map[quorum.Hash]*chain.Leap // by their keys; one without starts has only the anchors' word for a key that was walked to
-	skipped []Skipped                   // see NewSkipped
+	atlas *Atlas
+	env   *env.Env
+	// leaps are by their keys. One without starts has only the anchors' word, for a key that was walked to.
+	leaps   map[quorum.Hash]*chain.Leap
+	skipped []Skipped // see NewSkipped
 }
 
 // Wanted reports whether the node would take a leap to a key under a prefix. An anchor checks every link, and
@@ -90,7 +91,8 @@ func (l *Leaps) TakeInclusions(key chain.Ref, inclusions []chain.Inclusion) (new
 // MayInclude reports whether the node would take the anchors' word in place of a trail to a key under a prefix. It
 // has a way of its own to each section that it follows.
 func (l *Leaps) MayInclude(p address.Prefix) bool {
-	return !l.atlas.Anchor() && !slices.ContainsFunc(l.atlas.followed, func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) })
+	overlaps := func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) }
+	return !l.atlas.Anchor() && !slices.ContainsFunc(l.atlas.followed, overlaps)
 }
 
 // PassInclusions returns the anchors' word on which the node has taken a key, if that still counts.
@@ -141,7 +143,7 @@ func (l *Leaps) NoteSkipped(at address.Address, links []chain.Link) {
 	}
 }
 
-// noteTrimmed is NoteSkipped for links that were not worth checking, if the first of them says which section's they are.
+// noteTrimmed is NoteSkipped for links that were not worth checking, if the first shows whose they are.
 func (l *Leaps) noteTrimmed(links []chain.Link) {
 	_, rest := l.atlas.Sift(links)
 	if len(rest) == 0 {
