@@ -64,7 +64,8 @@ func (l *Leap) From(keys []Ref) (*Leap, bool) {
 // covering returns those of some inclusions whose Past holds a start.
 func (s *LeapStart) covering(n *Network, inclusions []Inclusion) []Inclusion {
 	link := s.Link.Digest(n)
-	return slices.DeleteFunc(slices.Clone(inclusions), func(in Inclusion) bool { return !s.Path.reaches(n, link, in.Past) })
+	misses := func(in Inclusion) bool { return !s.Path.reaches(n, link, in.Past) }
+	return slices.DeleteFunc(slices.Clone(inclusions), misses)
 }
 
 // MayLeap reports whether v would leap to a key with some prefix: every head there has expired, and is not followed.

@@ -8,8 +8,8 @@ func leapBugs() []mutant {
 		inPackage("protocol/core", "TestLeap/NeedsATrail"), "it has taken one of",
 	}, {
 		"leaps: any path will do", "chain/leap.go",
-		"len(start.covering(v.network, word)) < len(word)", "false",
-		inPackage("lab/sim", "TestFalseLeapsMislead"), "P1",
+		"word)) < len(word)", "word)) < 0",
+		simulated("TestFalseLeapsMislead"), "accepted a second successor",
 	}, {
 		"leaps: any root will do", "internal/protocol/trust/inclusions.go",
 		"!inclusion.Includes(in.env.Net, in.key)", "false",

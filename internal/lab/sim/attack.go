@@ -120,6 +120,9 @@ func (w *World) expired(key *chain.Key) bool {
 // Stale parties still hold the newest such, and newcomers the oldest.
 func (en *enemy) expiredKey(of chain.Ref) *chain.Key {
 	w := en.w
+	if w.setup.ForkStale {
+		return w.ledger.genesis.Section(of.Prefix.First()).Former()
+	}
 	var expired []*chain.Key
 	for _, step := range w.ledger.genesis.Section(of.Prefix.First()).Steps() {
 		if step.Parent.Prefix.Covers(of.Prefix) && w.expired(&step.Parent) {

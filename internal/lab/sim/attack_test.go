@@ -269,6 +269,7 @@ func TestFalseLeapsMisleadNoStaleSection(t *testing.T) {
 	t.Parallel()
 	setup := network(sim.Small(), 7, "000", "001", "010", "011", "100", "101", "110", "111")
 	setup.Links, setup.Stale, setup.Resend = scale(60, 400), true, true
+	setup.ForkStale = true
 	w := sim.New(setup)
 	turn(w, attack.OldKeyFork, func(int) int { return 2 })
 	w.Run(15 * time.Second)
