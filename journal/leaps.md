@@ -51,6 +51,7 @@ The inclusions then travel with the answer, through the relays and from member t
 - **A wait of 3 s for silent anchors** outlasted the asker's timeout, so it got the chain twice. The wait is now one timeout on a calm machine, and none if the anchors refuse the connection. A question that has waited too long gets no links.
 - **A chain longer than the pool of candidates** lost its first links at an anchor, and with them its past. The past is now derived as links are checked. For the same reason a walker now remembers where such a chain began, and no longer fetches it a second time, backwards, before it signs for the table.
 - **The prototype refused to leap for a verifier that held a false branch,** so that the real links would show the fork. Any holder of an old key could then force the walk. Now the leap carries the first link, and a branch from further on is shown to its section.
+- **A member that had a key from the table fetched the whole chain backwards** for a fellow whose first questions had timed out. Only real processes showed that. It took a quarter of the cores long after the catching up, and 632 KB for each message. Without it a message took 151 KB.
 
 Nothing could be deleted. The walk, its pages and its scouts all remain for when the anchors are down.
 
@@ -62,3 +63,34 @@ Nothing could be deleted. The walk, its pages and its scouts all remain for when
 |---|---|---|---|
 | 400 | 0.29 ms | 1.7 ms | 10,844 |
 | 40,000 | 0.40 ms | 1.6 ms | 11,198 |
+
+`BenchmarkNextLink` has one link of that section, which is what renewing the table costs a member. The host was busy, and the verifier's cache of members' keys was empty.
+
+| Confirmed by | Verifier | Bytes |
+|---|---|---|
+| A trail | 2.7 ms | 7,262 |
+| Signed roots | 0.67 ms | 1,282 |
+
+The runs below are `stale-sections.json` with 1,000 links, at 43 messages a second for 60 s, from 1,000 senders to 1,000 recipients. The 400 nodes have three cores. Times are to a receipt.
+
+| Simulated, with `--cores 3 --cores-from 1ms`, seed 6601 | p50 | p99 | Slowest | Links taken in | Verdict |
+|---|---|---|---|---|---|
+| 252d2197 | 149 s | 224 s | 245 s | 2,867,391 | 2,472 late |
+| Leaps | 0.89 s | 2.3 s | 5.7 s | 2,504 | Passes |
+| Leaps, with the anchors killed at time 0 | 160 s | 222 s | 237 s | 2,802,799 | 2,466 late |
+
+On real processes the load generator shared the three cores, and the host was busy. The builds with leaps are from successive commits.
+
+| Real | Seed | p50 | p99 | Slowest | Verdict |
+|---|---|---|---|---|---|
+| Nobody stale | 6601 | 1.2 s | 3.1 s | 4.7 s | Passes |
+| 252d2197 | 6601 | | | | 489 of 2,502 had receipts after 250 s, when it was stopped |
+| Leaps | 6601 | 1.4 s | 17 s | 21 s | Passes |
+| Leaps, with three ordinary nodes frozen | 6601 | 1.2 s | 7.7 s | 16 s | Passes |
+| Leaps | 6602 | 1.3 s | 14 s | 29 s | Passes |
+| Leaps | 6603 | 1.2 s | 6.0 s | 8.9 s | Passes |
+| Leaps, with the anchors frozen | 6601 | | | | 406 of 2,502 after 257 s, when it was stopped |
+| Leaps, at the file's own 100 a second and 30,000 identities | 6604 | | | | 1,465 of 9,118 after 170 s, when it was stopped |
+
+The target, a p99 of 2 s, is missed. These cores miss it with nobody stale, and are nearly full then. A message takes about 48 ms of CPU, so they cannot carry 100 a second at all. The tail is in the first 20 s, when each section's quorum leaps and certifies for every other.
+The anchors are stale in this workload too, and walk while the network starts, before time 0.

@@ -1,6 +1,6 @@
-# CO4. A network in which every section is stale is slow to catch up on full machines
+# CO4. Without the anchors, a network in which every section is stale is slow to catch up on full machines
 
-State: open. Two more causes are gone, but mail can still be minutes late. Where only nodes and clients are stale, it was fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
+State: open. Sections now [leap](../leaps.md) while most anchors are up and have caught up themselves. Otherwise mail can still be minutes late. Where only nodes and clients are stale, it was fixed by [RC5](RC5.md), [CP1](CP1.md) and [CP2](CP2.md).
 
 **Found by.** The review of 273faac.
 
@@ -23,7 +23,7 @@ With budgets, 270 real nodes on six cores, half of their sections 200 links behi
 
 [A walk now costs half as much](../many-sections.md#stale-sections), and three fifths of that is its signatures. A chain is still checked in one turn, which takes about 50 ms for 400 links.
 
-**Test.** `TestFullMachines/StaleSections`, in `internal/lab/sim`, is expected to fail. Its cores carry the same mail if nobody is stale. The fixes have `TestTheWayBackLastsLongerOnlyWhileTheRelayLags`, `internal/protocol/core/scout_test.go`, the last two of `internal/protocol/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
+**Test.** `TestFullMachines/StaleSections`, in `internal/lab/sim`, must pass with the anchors up, and is expected to fail without them. Its cores carry the same mail if nobody is stale. The fixes have `TestTheWayBackLastsLongerOnlyWhileTheRelayLags`, `internal/protocol/core/scout_test.go`, the last two of `internal/protocol/clientcore/rest_test.go`, and `make collapse ONLY=stale-sections`, which needs cores of its own. That names this bug if mail is still on its way at the end, but no longer excuses mailboxes that cannot be read.
 
 **Cost.** On full machines, each hostile or dead scout holds a long chain back for 4.5*T* and three quarters of the backoff, which is 25 to 70 s, and a silent third holds up a certificate for about as long. A hostile relay holds a question up for three attempts there, and one that a client has asked gets no wide packet in time.
 A node keeps a distant section's whole census, and not only its members. No format has changed. The TypeScript client is as it was.
@@ -75,4 +75,4 @@ The third run was then repeated unchanged, with both changes, and had caught up 
 
 With the pause the third run had 1,436 after four minutes. We think that such mail waits for the other processes on its core, and not for its own node's walk. The patch was not tried with a core for each node.
 
-**Known issue.** When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen.
+**Known issue.** When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen.

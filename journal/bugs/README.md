@@ -61,7 +61,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## Collapse under overload
 
-- [CO4](CO4.md): When many sections are hundreds of keys behind at once, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen. (`TestFullMachines/StaleSections`)
+- [CO4](CO4.md): When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen. (`TestFullMachines/StaleSections`)
 - [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
 - [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
 - [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key. (`speed/sections/hostile.json`)
