@@ -66,7 +66,9 @@ func (k *courier) awaitsHead() bool { return k.guessing == unshown && k.receipte
 // that quorum.
 func (k *courier) askHead(r *route, now time.Time) time.Time {
 	if r.askedHead.IsZero() {
-		r.askedHead = now
+		if r.askedHead = now; k.failures == 0 {
+			k.began = now
+		}
 		request := call.Receipt{Stream: k.name, Number: k.delivered.Number, Pass: k.m.pass(k.identity, r.member.Key)}
 		ask(k.m, &r.scope, r.member, request, questionTimeout, func(_ call.Delivered, err error) { k.takeHead(r, err) })
 	}
