@@ -46,8 +46,19 @@ Dividing the leader's first attempt too was tried in the simulator. It does not 
 
 | A first attempt's long runs are withheld | 10 Mbit/s | 4 Mbit/s | 3 Mbit/s |
 |---|---|---|---|
-| Never, as now | 17 s | 29 s | 41 s |
+| Never | 17 s | 29 s | 41 s |
 | For outboxes | 14 s | 26 s | 37 s |
 | For both boxes | 12 s | 19 s | 32 s |
+
+A coordinator now divides its first attempts too, but only those beyond what its line has shown that it takes (`line` in pieces.go). That is one more state, and none could go:
+nothing else tells a slow line before it is full. At 4 Mbit/s the test had passed by its seed's luck. These are the longest waits with seeds 1 to 8.
+
+| A first attempt's long runs are withheld | 4 Mbit/s | Seeds over 30 s | 3 Mbit/s |
+|---|---|---|---|
+| Never, at 252d2197 | 24 to 44 s | 5 | Not run |
+| Never, with guesses | 23 to 50 s | 3 | Not run |
+| While a round is overdue | The same: the burst is sent before any is | 3 | Not run |
+| Beyond the line's room, but never a lone run | 21 to 42 s | 4 | 33 to 97 s |
+| Beyond the line's room, as now | 21 to 30 s | 0 | 26 to 60 s |
 
 **Known issue.** On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost.

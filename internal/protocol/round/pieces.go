@@ -12,17 +12,46 @@ import (
 )
 
 // A megabyte for each member fills a home line for twenty seconds, and the node's votes wait behind it. Whoever then
-// takes its place must not fill its own line too. So only a first attempt sends a long run unasked. Otherwise a member gets
-// one piece each time that it says how far it has come, which also leaves out what others have brought it meanwhile.
+// takes its place must not fill its own line too. So only a first attempt sends a long run unasked, and only as far as the line has
+// room. Otherwise a member gets one piece each time that it says how far it has come, which also leaves out what others
+// have brought it meanwhile.
 //
 // Nothing is withheld or divided under a throttle, which is given back only what has come in the proposal that a member votes on.
 
 const (
 	// firstPiece is the size of the first piece, and of the longest run that is sent unasked. Each piece that is taken within a timeout doubles it.
 	firstPiece = 32 << 10
+	// leastRoom is what a line is thought to take of long runs before it has shown more.
+	leastRoom = 256 << 10
 	// A piece is taken to be on its way for at most a timeout and longestWay, since any frame may be lost.
 	longestWay = 10 * time.Second
 )
+
+// line bounds the long runs that first attempts have under way at once, since a coordinator does not know its line's speed.
+type line struct {
+	used int // bytes of such runs in open rounds
+	room int // twice the most that were under way as one ended within a timeout, since one last took longer
+}
+
+// takes counts a round's run, and reports whether it may be sent unasked.
+func (l *line) takes(round *round, run int) bool {
+	if run <= firstPiece {
+		return true
+	}
+	l.used, round.long = l.used+run, round.long+run
+	return l.used <= max(l.room, leastRoom)
+}
+
+// release takes a round that has ended off the line.
+func (l *line) release(round *round, prompt bool) {
+	if round.long == 0 {
+		return
+	}
+	if l.room = max(l.room, 2*l.used); !prompt {
+		l.room = 0
+	}
+	l.used, round.long = l.used-round.long, 0
+}
 
 // lack names a box that a member is being sent in pieces.
 type lack struct {
