@@ -98,7 +98,7 @@ func (op *operator) lapses() (found []lapse) {
 		}
 	}
 	for _, n := range w.nodes {
-		if !n.anchor || !n.follows() || n.twinIsCurrent() {
+		if !n.anchor || !n.follows() || hasCurrentTwin(n) {
 			continue
 		}
 		followed := n.followedKeys()
@@ -126,9 +126,9 @@ func (n *Node) followedKeys() []chain.Trusted {
 	return n.followed
 }
 
-// twinIsCurrent reports whether a node has a twin whose followed keys are all live. Peers keep one connection for each
+// hasCurrentTwin reports whether a node has a twin whose followed keys are all live. Peers keep one connection for each
 // key, so a twin can take all that they send. The protocol then owes the keys to one copy, and not to both.
-func (n *Node) twinIsCurrent() bool {
+func hasCurrentTwin(n *Node) bool {
 	if n.twin == nil || !n.twin.follows() {
 		return false
 	}
