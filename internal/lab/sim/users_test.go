@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 )
 
 // fewUsers returns a quiet network of one section, with so many users that have no device yet.
@@ -48,5 +51,55 @@ func TestSeedsOfUsers(t *testing.T) {
 				t.Fatalf("%v\n%s", result.Violation, result.Mix)
 			}
 		})
+	}
+}
+
+// A restore of every disk loses a device's addition, which is mail like any other (KN7). Later mail is then not kept
+// for that device. The device must be told both that it was not listed, and what it has missed.
+func TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed(t *testing.T) {
+	t.Parallel()
+	us := fewUsers(1, 2)
+	w, recipient := us.w, us.all[0]
+	first, added, sender := recipient.addDevice(), recipient.addDevice(), us.all[1].addDevice()
+	do := func(d *userDevice, job func()) {
+		d.session.do(job)
+		w.Run(10 * time.Second)
+	}
+	do(first, first.session.enrol)
+	for _, n := range w.nodes {
+		n.Backup()
+	}
+	do(added, added.session.addDevice)
+
+	down := w.Kill(w.nodes...)
+	for _, n := range w.nodes {
+		n.RollBack()
+		n.forgot = -1
+	}
+	down.Heal()
+	us.disasters, us.ruined = 1, w.now
+	w.Run(10 * time.Second)
+	do(sender, func() { sender.session.sender.write(recipient, 8, false) })
+	do(first, func() { first.session.reader.read(true, 1, 0) })
+	if !first.acked[us.letters[0]] {
+		t.Fatalf("the first device has not read the letter: %v", first.session.reader.failure)
+	}
+
+	reader := &added.session.reader
+	do(added, func() { reader.read(true, 0, 0) }) // its user adds it again if it is refused
+	if !errors.Is(reader.failure, clientcore.ErrUnlisted) {
+		t.Errorf("the drain of the added device ends with %v", reader.failure)
+	}
+	do(added, func() { reader.read(true, 0, 0) })
+	var missed uint64
+	do(added, func() {
+		s := added.session
+		s.step(clientcore.CountMissed{Identity: &s.identity, Count: &missed, Task: s.succeeds("count", func() {})})
+	})
+	if !reader.drained || missed != 1 {
+		t.Errorf("its next drain ends with %v, and it has missed %d", reader.failure, missed)
+	}
+	if w.failed() {
+		t.Error(w.violation)
 	}
 }
