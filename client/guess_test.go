@@ -98,3 +98,36 @@ func TestARepeatDisplacesNoLift(t *testing.T) {
 		w.rawMailboxHas("1", "2", "3")
 	})
 }
+
+// No node sees the guess during an outage. If that ends in a refounding, the voters pass the guess unchecked.
+func TestAnOldGuessVouchesForNoLaterMail(t *testing.T) {
+	for name, refounded := range map[string]bool{"Passed": true, "Refused": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				c := w.connected(client.Config{Secret: alice(), Raw: true})
+				w.arrives(w.send(c, "1"))
+				for _, n := range w.members(alice()) {
+					w.do(func() { n.conduct = func(call.Request, func(call.Event), func(call.Request, func(call.Event))) {} })
+				}
+				guess := w.send(c, "guess")
+				time.Sleep(3 * w.chain.Network.Params.Skew)
+				other := w.fromAFastClock("other")
+				w.do(func() { other.delivered++ })
+				last := w.send(c, "last")
+				w.watchSends(func(send call.Send) error {
+					if refounded {
+						w.do(func() { _, _ = w.record(send.Messages) })
+					}
+					return nil
+				})
+				w.delivered(guess, 5*time.Minute)
+				w.delivered(last, 5*time.Minute)
+				if refounded {
+					w.rawMailboxHas("1", "guess", "other", "last")
+				} else {
+					w.rawMailboxHas("1", "other", "guess", "last")
+				}
+			})
+		})
+	}
+}

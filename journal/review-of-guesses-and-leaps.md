@@ -27,11 +27,13 @@ A reader that takes a lift only for the message with that hash looks safer, and 
 
 ### What is left
 
-These are argued, and no test shows them. Each needs clocks that disagree.
+The review argued three more, each of which needs clocks that disagree. Tests have since shown all three.
 
-- Two live clones of one process sign rivals at one number, and the clone with the faster clock lifts its rival without raising it. Nothing announces that rank. A liar can put the lift on the true message, which is then read after later mail of a slower clock.
-- A sequel's claims carry no lift. So after a destination's rollback, a liar there can serve a lifted message's guess.
-- Voters pass a guess from before a refounding unchecked. So they do not check what waits behind it either, even if that was submitted after the refounding.
+| Attack | State | Test |
+|---|---|---|
+| Mail waits behind a guess from before a refounding, which voters pass unchecked ([GU5](bugs/GU5.md)) | Fixed | `TestAnOldGuessVouchesForNoLaterMail` |
+| After a destination's rollback, a liar serves a lifted message's guess in a sequel ([GU6](bugs/GU6.md)) | **Open** | `TestASequelsReaderTakesNoBareGuess` |
+| A liar puts the unannounced lift of a clone's rival on the true message ([GU7](bugs/GU7.md)) | **Open** | `TestTheLiftOfAClonesRivalMovesNoMail` |
 
 ## Leaps
 
@@ -65,3 +67,5 @@ Those run on a verifier alone. The simulator's `TestFalseLeapsMisleadNoStaleSect
 | WA54, GS3, HG117 and WA79 | The expected failure is now a demand. |
 | `TestAHolderWithoutASeatHandsAllBack` | It looks for its open bug at up to twelve moments. The mail must arrive at each that it tries. |
 | The gateway's other tests, the mutants and the lab | Names and files have moved. Two mutants went with the neighbour's certificate. |
+| The check of new links ([SF1](bugs/SF1.md)) | As strict while a node keeps its disk, or both disks have the link. It now misses a link that the asker had, if the asker is both wiped and restored before the answer. |
+| The check of a twinned anchor ([HG121](bugs/HG121.md)) | As strict for every honest node. It is looser for the original of a twin that has kept up, as its file says. Both count as hostile. |

@@ -26,6 +26,12 @@ const RankMargin = 8
 // GuessMark is added to a clock's rank to make it a guess.
 const GuessMark = RankStep / 2
 
+// GuessReach is how far above a guess the ranks of the messages behind it may be, for its check to hold for them.
+//
+// Voters pass a guess from before a refounding. They allow for this reach, so that such a guess stands for no message
+// that was submitted after the refounding.
+func GuessReach(n *chain.Network) uint64 { return uint64(n.Params.Skew.Milliseconds()) * RankStep }
+
 // IsGuess reports whether a rank is one.
 func IsGuess(rank uint64) bool { return rank%RankStep == GuessMark }
 

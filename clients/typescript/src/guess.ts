@@ -11,6 +11,9 @@ export const isLift = (rank = 0n): boolean => rank % 2n === 0n && rank % guessMa
 /** Says whether a rank needs no question before a node sees it. */
 export const votersCheck = (rank?: bigint): boolean => isGuess(rank) || isLift(rank);
 
+/** Says whether the check of a guess can hold for a later rank. Voters pass a guess from before a refounding unchecked. */
+export const inReach = ({ skew }: { skew: number }, guess = 0n, rank = 0n): boolean => rank - guess <= BigInt(Math.floor(skew)) * 2n * guessMark;
+
 /** Returns the lowest rank of a lift above a rank. */
 export const liftAbove = (rank: bigint): bigint => (isLift(rank + 1n) ? rank + 1n : liftAbove(rank + 1n));
 

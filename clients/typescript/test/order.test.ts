@@ -360,6 +360,24 @@ describe("across restarts", { timeout: 600_000 }, () => {
     });
   }
 
+  test("a guess vouches for no message that is ranked long after it", async (t) => {
+    const [sender, to, { fetch }, { now }] = [await open(t, new Identity()), `${new Identity()}`, globalThis, Date];
+    await sender.send(to, "1");
+    let [asked, saved, questions] = [() => {}, () => {}, 0];
+    const [asking, saving] = [new Promise<void>((go) => (asked = go)), new Promise<void>((go) => (saved = go))];
+    t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => {
+      if (url.endsWith("/Marks")) questions++;
+      if (!url.endsWith("/Receipt")) return fetch(url, request);
+      asked();
+      return saving.then(() => fetch(url, request));
+    });
+    const guess = sender.send(to, "2");
+    await asking;
+    const clock = t.mock.method(Date, "now", () => now() + 6 * 60_000);
+    await Promise.all([guess, sender.send(to, "3", { onSaved: () => (clock.mock.restore(), saved()) })]);
+    assert.ok(questions > 0);
+  });
+
   test("a copy that has only the guess gets the receipt of its lift, and moves nothing", async (t) => {
     const [alice, bob, [store, copy]] = [new Identity(), await open(t, new Identity()), copiedAt(1)];
     const [fast, to] = [await open(t, alice), `${bob.identity}`];

@@ -9,7 +9,8 @@ import (
 )
 
 // A message that finds its stream idle goes with a guess for its rank, and the voters check that (mail/lift.go).
-// Their check comes after the guess is first shown, so it also holds for the messages that have been submitted by then.
+// Their check comes after the guess is first shown, so it also holds for the messages in its reach that have been
+// submitted by then.
 
 // guessState is how far a stream has come with guesses.
 type guessState uint8
@@ -44,8 +45,15 @@ func (s *Stream) leaveToVoters() {
 		s.unranked = true
 	}
 	s.checked = max(s.checked, s.delivered.Number+1)
-	if s.guessing == unshown || s.guessing == headAsked {
-		s.checked = s.Tail().Number
+	if s.guessing != unshown && s.guessing != headAsked {
+		return
+	}
+	reach := s.queue[0].Message.Rank + mail.GuessReach(s.m.network)
+	for _, q := range s.between(s.checked, s.Tail().Number) {
+		if q.Message.Rank > reach {
+			return
+		}
+		s.checked = q.Position.Number
 	}
 }
 

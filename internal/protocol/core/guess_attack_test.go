@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -187,6 +188,76 @@ func TestALiftReachesASequel(t *testing.T) {
 		held := stream.Open(w.Network, n.store).First(w.box(n, mail.Inbox, inSequel(slow, lost)), 0, 1, 1)
 		if len(held) != 1 || held[0].Rank != lift.Rank {
 			t.Errorf("a member holds %d messages, and not the lift", len(held))
+		}
+	}
+}
+
+// The liar has the guess's signature from a fellow at the source, and serves that with the sequel's attestation.
+func TestASequelsReaderTakesNoBareGuess(t *testing.T) {
+	t.Parallel()
+	w, slow := losingALetter(t)
+	fast, lost := w.writer(1), slow.at
+	ahead := w.guessed(&fast, time.Minute)
+	w.must("the faster clock's message", w.try(ahead))
+	guess := w.guessed(&slow, 0)
+	messages, _ := w.lifted(&slow, guess, ahead[0].Rank)
+	w.call(w.nodes[0], call.Send{Messages: messages})
+	w.run(3 * time.Minute)
+	run := w.servedRun(w.nodes[seats], inSequel(slow, lost).stream)
+	bare := run.Messages[0]
+	bare.Rank, bare.Signature = guess[0].Rank, guess[0].Signature
+	position, err := bare.Check(w.Network)
+	passes := err == nil && position == run.Attestation.Position && run.Attestation.Lift.Rank < ahead[0].Rank
+	knownbug.Expect(t, "GU6", "before earlier mail", knownbug.If(passes, "the attestation puts it before earlier mail"))
+}
+
+// Two clones sign rivals. Only the liar sees the faster one's, and the lift that does not raise it.
+func TestTheLiftOfAClonesRivalMovesNoMail(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	original, clone, next := w.writer(0), w.writer(0), w.writer(1)
+	rival, _ := mail.NewMessage(w.Network, clone.secret, clone.stream, clone.at, []byte("rival"))
+	rival.Rank, clone.at = mail.RankAt(w.now.Add(time.Minute))+mail.GuessMark, rival.Position(w.Network)
+	_, lift := w.lifted(&clone, []mail.Message{rival}, rival.Rank)
+	w.must("the true message", w.try(w.guessed(&original, 0)))
+	w.run(time.Second)
+	later := w.guessed(&next, 0)
+	w.must("the later message", w.try(later))
+	item := outboxItem(&original, nil, lift)
+	item.Box, item.Full = mail.Inbox, true
+	votes := w.votesAmong(w.nodes[seats:], item)
+	passes := votes > 0 && lift.Rank > later[0].Rank
+	knownbug.Expect(t, "GU7", "after later mail", knownbug.If(passes, "%d members sign that it is read after later mail", votes))
+}
+
+// servedRun returns the first run of a stream that a member gives its recipient.
+func (w *network) servedRun(member *node, name mail.Stream) call.Run {
+	w.Helper()
+	id := w.call(member, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), member.Key, w.now)})
+	for range 10 {
+		w.run(3 * time.Second)
+		w.turn(member, core.Call{ID: id, Request: call.More{}})
+	}
+	for _, event := range w.events[id] {
+		m, _ := event.(call.Mail)
+		for _, run := range m.Runs {
+			if run.Attestation.Stream == name {
+				return run
+			}
+		}
+	}
+	w.Fatal("the member does not serve the stream")
+	return call.Run{}
+}
+
+// The sender of such a guess may have left it to vouch for mail that was submitted after the refounding.
+func TestVotersCheckAGuessFromJustBeforeARefounding(t *testing.T) {
+	t.Parallel()
+	w, _, slow, guess := outrankedGuess(t)
+	ledger, box := stream.Open(w.Network, w.nodes[0].store), w.box(w.nodes[0], mail.Outbox, slow)
+	for age, want := range map[time.Duration]bool{2 * w.Params.Skew: true, 2*w.Params.Skew + time.Second: false} {
+		if ledger.RefutesRun(box, guess, w.now.Add(age)) != want {
+			t.Errorf("a guess from %v before it is refuted: %v", age, !want)
 		}
 	}
 }

@@ -62,8 +62,8 @@ func (l *Ledger) TakeLift(before *Entry, lift mail.Lift) *Entry {
 
 // Refuted returns the number of a guess that an outbox holds and that no voter should sign for, or 0.
 //
-// A guess from before the section was refounded, by any honest clock, stands. The section may have certified it then,
-// and its sender has gone on since. Readers mark such mail as late.
+// A guess stands if all in its reach is from before the section was refounded, by any honest clock. The section may have
+// certified it then, and its sender has gone on since. Readers mark such mail as late.
 func (l *Ledger) Refuted(e *Entry, refounded time.Time) uint64 {
 	if l.refutes(e, e.guess, refounded) {
 		return e.guess.number
@@ -122,7 +122,7 @@ func (l *Ledger) RefutesRun(e *Entry, run []mail.Message, refounded time.Time) b
 
 func (l *Ledger) refutes(e *Entry, g guess, refounded time.Time) bool {
 	switch {
-	case g.number <= e.Certain().Number || g.rank < mail.RankAt(refounded.Add(-l.net.Params.Skew)):
+	case g.number <= e.Certain().Number || g.rank+mail.GuessReach(l.net) < mail.RankAt(refounded.Add(-l.net.Params.Skew)):
 		return false
 	case e.Lift.Number == g.number && l.Holds(e, e.Lift.Position()):
 		return false
