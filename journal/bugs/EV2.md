@@ -6,8 +6,11 @@ State: open.
 
 **How it showed.** While 32 nodes joined and the section split, the gateway had no receipt for 47 s, and other senders waited up to 13 s. In `roaming` its first posts took 9.1, 7.5 and 5.8 s, before any address had changed.
 
-**Cause.** Not found. A post waits for a write to the log of keys before its own receipt, so it meets each delay twice; before 8aa4e572 it was three times.
+**Cause.** Mostly not found. A post waits for a write to the log of keys before its own receipt, so it meets each delay twice; before 8aa4e572 it was three times.
 A new gateway also needs about 1.5 s of CPU to make its log, which may explain the first posts.
+
+One part is known, from `backups` at f42d7653, where 41 receipts were late and the slowest took 86 s. The restore had lost 22 pending keys, which the test posts again one at a time.
+`sender.send` repeats a claimed key's letter inside the request, and past its `wait`. A caller that gives up cancels that work, and its next post begins it afresh. Two keys met that.
 
 **Fix.** None has been tried.
 
