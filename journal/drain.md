@@ -37,3 +37,21 @@ The workload `kill-12` had passed by taking 13 members' word that a mailbox was 
 The TypeScript client asked one member after another, and gave each 5 s or more. It could not have got past a silent third in time, so it now asks one, and then all the rest at once.
 
 A reader that follows its mailbox still looks only for more than a third before it does so. It claims nothing about what is missing, and a higher bar would let the hostile push it into a salvage with one honest member down. That has changed: it too salvages unless a quorum answers ([LE2](bugs/LE2.md)).
+
+## A drain of a slow section
+
+A drain doubled the members that it read from in each silent second, so after 5 s it had asked all 30, and each ran its own round for the same letters.
+On a starved machine 64 drains then all gave up at 30 s, and began again. That failed the closing read of `TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`, which had passed by chance until an unrelated change.
+
+While nobody has answered, the Go client now stops doubling at just over a third, and adds one member a second. It has asked all after about 23 s. That adds no state.
+These are the seconds until the first and the last of that test's 300 mailboxes were read.
+
+| Seed | Doubling | Doubling past a third, then one by one | Up to a third, then one by one (chosen) |
+|---|---|---|---|
+| The test's | None in 60 s | 39, 128 | 36, 104 |
+| 12 | 22, 86 | 19, 83 | 15, 76 |
+| 13 | 23, 86 | 17, 79 | 16, 75 |
+| 14 | 18, 86 | 12, 80 | 12, 77 |
+| 15 | 27, 97 | 15, 84 | 15, 75 |
+
+A complete drain still has a quorum of members each witness the same letters, and that is most of what is left. TypeScript's drain is unchanged.
