@@ -10,10 +10,12 @@ def show() -> str | None:
     invoices: list[Arg] = [PROGRAM.with_name("invoices"), "-network", NETWORK_FILE]
     shell("mkdir in out; echo one >out/1.pdf")
     log = Path("receive.log")
-    local.spawn(log, *invoices, "receive", "in")
+    supplier = Path("supplier.log")
+    assert local.spawn(supplier, *invoices, "identity", "out").wait() == 0
+    local.spawn(log, *invoices, "receive", "in", supplier.read_text().split()[0])
     assert until(60, lambda: "\n" in log.read_text())
     send: list[Arg] = [*invoices, "send", "out", log.read_text().split()[0]]
-    assert local.spawn(Path("send.log"), *send).wait() == 0
+    assert local.spawn(Path("send.log"), *send).wait() == 0, Path("send.log").read_text()
     absent = [] if CONTROL else nodes[:2]
     for node in absent:
         node.kill()
