@@ -143,7 +143,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [A crowd of clients](crowd.md)
 - [A hot section's crew](hot-section.md)
 - [The choice of hops](long-paths.md)
-- [The stand-in on 25 machines](stand-in-25.md)
+- [The stand-in on 25 machines](stand-in-25.md), and [where the time goes](where-the-time-goes.md)
 - [The stand-in on machines of one core, and on 100 of two](stand-in-one-core.md)
 - [Batches that follow utilization](utilization.md)
 - [A waiting client backs off on a signed word](busy-word.md)

@@ -79,3 +79,29 @@ The poll stays for a message that is submitted while an earlier one awaits its r
 | `TestALostCallIsMadeGood` | It allows three round trips, not two. Its first call had not been lost since the poll delayed it. |
 | Two of `core` | Their ranks 50 and 100 would be lifts, and are now a clock's. |
 | `restoreClosed`, in the simulator | A restored sender may get the true receipt from an inbox that is still there. Every honest member of the source must then still refuse the note. |
+
+## On real processes
+
+400 nodes on 32 cores ran `speed/measure.py steady duration_s=50`, with two joins, a leave and a crash, and a new seed each time. Old and new ran by turns, and every run passed.
+
+| Build | p50 (ms) | p99 (ms) | CPU for a message (ms) |
+|---|---|---|---|
+| 252d2197 | 644, 638, 650 | 1,905, 1,657, 1,102 | 56.5, 49.2, 49.0 |
+| 671ff5e0 | 468, 459, 473 | 733, 644, 726 | 37.0, 32.1, 34.7 |
+| 252d2197 again | 644, 638, 572 | 2,002, 1,358, 1,318 | 51.9, 50.4, 42.7 |
+| 55a8ff72 | 478, 478, 464 | 770, 748, 684 | 37.6, 34.9, 33.3 |
+
+The new builds have other changes too. Most of the gain in p99 is in the first 10 s, when clients open.
+
+## What is left of the wait
+
+In the simulator, p99 is set by the 2 to 4% of messages that follow another in their stream, and still poll. The others have a p99 of about 490 ms. Under a hot load, polls are over half of all frames.
+
+This sketch would let followers guess too. It is neither modelled nor built.
+
+- A second mark tells a guess that follows a guess. Voters check the first that is uncertain.
+- A stream still has one lift, for the first of its queue. The low bits of its rank count the guesses that it covers, up to 255, so `Ceiling` must widen.
+- A restored client first asks for an earlier lift, as a repeat does.
+- Guesses that a lift does not cover need the claim that the sender's other mail is read.
+
+[GU6](bugs/GU6.md) and [GU7](bugs/GU7.md) should be closed first, since they change what a claim carries.

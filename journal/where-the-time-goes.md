@@ -4,3 +4,46 @@
 
 On one machine of 32 cores, [guesses](guesses.md) took p99 from about 1.7 s to about 0.7 s. That run has four sections, so nearly every route is one hop, and it shares one kernel and one disk.
 Does the gain hold with 50 sections on separate machines, where does the wait go there, and why are the slowest messages slow? 25 machines are the smallest stand-in with earlier figures to compare.
+
+## The table
+
+**This is 25 machines of two cores, with 1,250 nodes and 312 messages a second: a 160th of the target.** It is one run of the stand-in at 1484ba95, with seed 7. The largest stand-in has not been run.
+It passed: all 97,277 messages had receipts in time, and were read once and in order. [The report](where-the-time-goes-25-report.txt) has every stretch, and [package `report`](../internal/lab/report/doc.go) defines the terms.
+
+The limit is the emulated delay on each message's own path, which is what would be left if all else took no time. These are about 2,200 followed messages of the quiet stretch.
+
+| Phase | Typical (ms) | Its limit | Slowest 1% (ms) | Its limit |
+|---|---|---|---|---|
+| Sign | 15 | 5 | 203 | 5 |
+| Forward | 44 | 40 | 103 | 75 |
+| Admit | 122 | 0 | 412 | 0 |
+| Certify | 162 | 150 | 271 | 150 |
+| Fetch | 7 | 5 | 77 | 10 |
+| Record | 274 | 150 | 619 | 150 |
+| Release | 66 | 50 | 218 | 85 |
+| **Receipt** | **711** | **331** | **1,194** | **470** |
+
+| Share of the wait | Network | Sending | Computing | Wait for a CPU | Disk | Batch | Client | Keys | Handover | Retry |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Quiet, fastest 90% | 47% | 6% | 1% | 5% | 3% | **34%** | 3% | 1% | 0% | 0% |
+| Quiet, slowest 1% | 23% | 9% | 1% | 11% | 3% | 20% | 6% | 16% | 8% | 3% |
+| Waves of churn, slowest 1% | 8% | 2% | 1% | 8% | 1% | 11% | 2% | **32%** | **34%** | 0% |
+| Loss of a machine, slowest 1% | 3% | 1% | 0% | 5% | 1% | 15% | 27% | **32%** | 3% | 11% |
+| Partition, slowest 1% | 1% | 1% | 0% | 4% | 0% | 5% | 28% | **31%** | 0% | 29% |
+
+| Stretch | p50 (ms) | p99 (ms) | Half of the machines had all receipts, after its end (s) | 90% | The last | Why the last tenth were last |
+|---|---|---|---|---|---|---|
+| Quiet | 719 | 1,158 | 1.1 | 1.4 | 1.5 | Two slow machines; one waited for others |
+| Waves | 786 | 2,646 | 0.8 | 1.1 | 1.2 | The fault |
+| Loss | 843 | 4,099 | 5.7 | 25.8 | 26.8 | The fault: the partition began as it ended |
+| Partition, from the heal | 868 | 18,974 | 9.3 | 12.3 | 12.5 | A full machine, a slow one; one waited for others |
+
+In the quiet stretch the cores were 48% idle. The nodes computed for 13%, sent for 1% and did other work for 8%. The runner took 3%, and 27% went to others, about half of that to the hypervisor.
+
+## What stands in the way
+
+The typical wait is 2.1 times its limit, and the slowest 1% 2.5 times. Machines mostly wait, so it is coordination.
+
+1. **Batches are a third of the typical wait.** A batch waits 20 times the lag beyond 5 ms (`load.Stretch`), and time that the hypervisor takes counts as lag. Here it took 6.7 of 50 cores, against 1.8 and 3.2 in [earlier runs](stand-in-25.md), whose p50 was about 500 ms. Half of the cores were idle, so that wait bought nothing. This is read from the code and the table, and no run has varied it.
+2. **Keys are a third of the slowest waits** under every fault, and handovers another third under churn.
+3. **Messages behind another still poll** ([guesses](guesses.md#what-is-left-of-the-wait)).
