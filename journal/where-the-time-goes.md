@@ -47,3 +47,7 @@ The typical wait is 2.1 times its limit, and the slowest 1% 2.5 times. Machines 
 1. **Batches are a third of the typical wait.** A batch waits 20 times the lag beyond 5 ms (`load.Stretch`), and time that the hypervisor takes counts as lag. Here it took 6.7 of 50 cores, against 1.8 and 3.2 in [earlier runs](stand-in-25.md), whose p50 was about 500 ms. Half of the cores were idle, so that wait bought nothing. This is read from the code and the table, and no run has varied it.
 2. **Keys are a third of the slowest waits** under every fault, and handovers another third under churn.
 3. **Messages behind another still poll** ([guesses](guesses.md#what-is-left-of-the-wait)).
+
+## The machines, or the build?
+
+Earlier builds had a p50 of about 500 ms on 25 machines, and this run had 719 ms. Is that the hypervisor, or has the build become slower there? Only 252d2197 and today's build, by turns on the same 25 machines, can tell.
