@@ -44,10 +44,19 @@ In the quiet stretch the cores were 48% idle. The nodes computed for 13%, sent f
 
 The typical wait is 2.1 times its limit, and the slowest 1% 2.5 times. Machines mostly wait, so it is coordination.
 
-1. **Batches are a third of the typical wait.** A batch waits 20 times the lag beyond 5 ms (`load.Stretch`), and time that the hypervisor takes counts as lag. Here it took 6.7 of 50 cores, against 1.8 and 3.2 in [earlier runs](stand-in-25.md), whose p50 was about 500 ms. Half of the cores were idle, so that wait bought nothing. This is read from the code and the table, and no run has varied it.
+1. **Batches are a third of the typical wait,** while half of the cores are idle. We first blamed the hypervisor, which took 6.7 of 50 cores, since a batch waits longer with lag (`load.Stretch`). The runs below have the same share with 0.6 to 1.0 cores taken, so that is not the cause. `Gauge.Thrift` and `maxYoung` also hold batches, and no run has varied any of the three.
 2. **Keys are a third of the slowest waits** under every fault, and handovers another third under churn.
 3. **Messages behind another still poll** ([guesses](guesses.md#what-is-left-of-the-wait)).
 
 ## The machines, or the build?
 
 Earlier builds had a p50 of about 500 ms on 25 machines, and this run had 719 ms. Is that the hypervisor, or has the build become slower there? Only 252d2197 and today's build, by turns on the same 25 machines, can tell.
+
+They ran the stand-in's first 100 s, with its steady churn and no faults, at seeds 41871 to 41873. The figures are of the last 40 s, and the frames of the whole run. All six runs passed.
+
+| Build | p50 (ms) | p99 (ms) | CPU for a message (ms) | Frames | Cores taken by the hypervisor |
+|---|---|---|---|---|---|
+| 252d2197 | 949, 851, 931 | 1,500, 1,113, 1,471 | 44.4, 40.7, 44.1 | 92, 93, 93 | 1.4, 0.4, 2.1 |
+| 5a05274a | 613, 601, 613 | 978, 810, 903 | 31.3, 28.6, 30.2 | 41, 41, 41 | 0.6, 0.6, 1.0 |
+
+So the build is faster than the release, by a third. It is still slower than the 492 to 517 ms of [builds before the release](stand-in-25.md), which ran on other machines. Its longest wait was worse in the first pair, at 5.6 s against 4.3.
