@@ -151,10 +151,11 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	for _, line := range places {
 		group.Go(func() {
 			var unsettled []*record // a pending one too, since the call that has begun it may yet refuse it
+			ahead := map[string]bool{}
 			for _, i := range line {
-				g.sender.takeOver(r.Context(), &attempts[i])
+				g.sender.admitRepeat(&attempts[i], ahead)
 				if a := &attempts[i]; a.isNew() || a.isPending() {
-					unsettled = append(unsettled, a.posted)
+					unsettled, ahead[a.posted.Key] = append(unsettled, a.posted), true
 				}
 			}
 			err := g.sender.submit(unsettled...)

@@ -51,7 +51,6 @@ func (s *sender) resume() error {
 	s.bodies().sweep(queues)
 	for to, q := range queues {
 		for _, r := range q.records {
-			r.early = true
 			if r.Stamp != 0 && !s.config.sharesLog() {
 				s.keys.keyLog.former[r.Key] = r.formerUse
 			}
@@ -139,7 +138,7 @@ func (s *sender) putOff(to client.Identity, records []*record) {
 	s.turns.of(to).unsent = records
 	time.AfterFunc(time.Second, func() {
 		defer s.turns.take(to)()
-		if s.keys.open.Err() == nil {
+		if s.keys.open.Err() == nil && !s.turns.of(to).repeating {
 			_ = s.handOn(to, s.turns.of(to).unsent) // it fails only once the gateway is closed
 		}
 	})
@@ -204,11 +203,11 @@ func (s *sender) takeBack(r *record, first *client.Sending) error {
 	if err != nil {
 		return err
 	}
-	count := len(withdrawn) + len(s.turns.of(r.To).unsent)
-	if r.early && count > 0 {
-		return s.takeOverQueue(r.To, count)
+	turn := s.turns.of(r.To)
+	if turn.repeating { // so this message was withdrawn before
+		return nil
 	}
-	return s.signAnew(r.To, count)
+	return s.takeOverQueue(r.To, len(withdrawn)+len(turn.unsent))
 }
 
 // signAnew ends those of a recipient's last records whose keys are in the log, and hands the others on.

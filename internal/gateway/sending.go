@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 )
 
@@ -16,7 +17,7 @@ type attempt struct {
 	err           error
 }
 
-func (a *attempt) isNew() bool { return isUnused(a.known, a.err) }
+func (a *attempt) isNew() bool { return isUnused(a.known, a.err) || a.posted.repeats }
 
 // isPending reports whether the same message is on its way already.
 func (a *attempt) isPending() bool {
@@ -33,24 +34,21 @@ func (s *sender) send(ctx, patience context.Context, posted *record) (*record, e
 			return nil, err
 		}
 	}
-	r, err := s.conclude(ctx, patience, &a)
-	if err != nil || r.State != unknown {
-		return r, err
-	}
-	a.known, a.err = r, nil
-	s.takeOver(ctx, &a)
 	return s.conclude(ctx, patience, &a)
 }
 
 // prepare looks a message's key up. A new message is saved without a reading of the log, but not refused without one.
+// Nor does one that repeats a claim wait for a reading.
 func (s *sender) prepare(ctx context.Context, posted *record) attempt {
-	posted.early = !s.keys.keyLog.wasRead.Load()
 	s.keys.learnOfCopies(ctx, posted.Key)
-	r, err := s.keys.current(posted.Key)
-	if !isUnused(r, err) || s.keys.keyLog.isFull() {
-		r, err = s.keys.lookUp(ctx, posted.Key)
+	a := attempt{posted: posted}
+	a.known, a.err = s.keys.current(posted.Key)
+	s.admitRepeat(&a, nil)
+	if !a.isNew() || s.keys.keyLog.isFull() && !posted.repeats {
+		a.known, a.err = s.keys.lookUp(ctx, posted.Key)
+		s.admitRepeat(&a, nil)
 	}
-	return attempt{posted, r, err}
+	return a
 }
 
 // prepareAll looks keys up at once, so that they share a reading of the log. Either all see the first reading, or none.
@@ -98,7 +96,7 @@ func (s *sender) submit(records ...*record) error {
 	switch {
 	case err != nil || len(fresh) == 0:
 		return s.journal.mustSave(err)
-	case full:
+	case full && !slices.ContainsFunc(fresh, func(r *record) bool { return r.repeats }):
 		return s.journal.mustSave(s.journal.refuseAll(fresh, errLogFull))
 	case len(fresh) <= turn.room:
 		turn.unsent, turn.room = append(turn.unsent, fresh...), turn.room-len(fresh)

@@ -21,37 +21,39 @@ import (
 // salt and time, and a repeated post has its content. So any copy can sign the same letter again, as if it had been
 // restored from a backup of that disk.
 
-// takeOver sends an attempt's message if its key is unknown, and updates the attempt. After a failure the key stays
-// unknown.
-func (s *sender) takeOver(ctx context.Context, a *attempt) {
-	if a.err != nil || a.known.State != unknown || !a.matches(a.known) {
+// admitRepeat lets an attempt be submitted if the log has a claim for its message, and that is in turn. The log then
+// takes the message back, and takeOverQueue repeats the claim. Ahead has the keys that are submitted just before.
+func (s *sender) admitRepeat(a *attempt, ahead map[string]bool) {
+	claim, claimed := s.claimOf(a.posted)
+	if !claimed || a.err != nil || a.known.State != unknown {
 		return
 	}
-	claim, stage := s.keys.inLog(a.posted.Key)
-	if stage != keylog.Claimed || claim.Place == nil || claim.Place.Number() == 0 {
-		return
-	}
-	if earlier, found := s.firstBefore(&claim); found {
-		const text = "outcome unknown: another copy of the gateway has or had the message on its way, behind that of " +
-			"the key %s; post that again first, or delete it"
-		a.known.Reason = fmt.Sprintf(text, earlier)
-		return
-	}
-	delivery, err := repeat(ctx, s.client, &claim, a.posted, s.bodies())
-	if err != nil {
-		s.log.Warn("a message that another copy had claimed has no receipt", "key", a.posted.Key, "reason", err)
-		return
-	}
-	claim.Receipt, claim.Place = receiptOf(&delivery, delivery.Receipt.Message), nil
-	a.err = s.keys.awaitKeys(ctx, s.keys.chores.add(func(c *chores) { c.receipts = append(c.receipts, claim) }))
-	if a.err == nil {
-		a.known, a.err = s.keys.current(a.posted.Key)
-	}
+	a.known.Reason = s.outOfTurn(&claim, func(key string) bool {
+		r, err := s.journal.get(key)
+		return ahead[key] || err == nil && r.State == pending
+	})
+	a.posted.repeats = a.known.Reason == ""
 }
 
-// takeOverQueue is takeOver for the end of a recipient's queue, which was posted before the log had been read.
+// claimOf returns what the log says of a record's key, if that is a claim for the same message, and names its place.
+func (s *sender) claimOf(r *record) (claim keylog.Entry, claimed bool) {
+	e, stage := s.keys.inLog(r.Key)
+	same := stage == keylog.Claimed && e.To == r.To && e.Digest == r.Digest
+	return e, same && e.Place != nil && e.Place.Number() > 0
+}
+
+// outOfTurn says which key is due before a claim's, if there is one that is not on its way already.
+func (s *sender) outOfTurn(claim *keylog.Entry, onItsWay func(key string) bool) (reason string) {
+	earlier, found := s.firstBefore(claim, onItsWay)
+	if !found {
+		return ""
+	}
+	return fmt.Sprintf("%s, behind that of the key %s; post that again first, or delete it", reasonClaimed, earlier)
+}
+
+// takeOverQueue has the claims among the last records of a recipient's queue repeated, and the others signed anew.
 // The records stay pending meanwhile, and new posts wait behind them, so that no free key overtakes a claimed one.
-// The caller has the recipient's turn.
+// No caller's wait has a part in it. The caller has the recipient's turn.
 func (s *sender) takeOverQueue(to client.Identity, count int) error {
 	var records []*record
 	err := s.journal.db.View(func(tx *boltfile.Tx) (err error) {
@@ -61,36 +63,82 @@ func (s *sender) takeOverQueue(to client.Identity, count int) error {
 	if err != nil {
 		return s.journal.mustSave(err)
 	}
-	if !slices.ContainsFunc(records, func(r *record) bool { return s.claimed(r) != nil }) {
+	if !slices.ContainsFunc(records, s.isClaimed) {
 		return s.signAnew(to, count)
 	}
 	turn := s.turns.of(to)
-	turn.unsent, turn.room = slices.Clip(records), maxBatch
-	go func() {
-		for _, r := range records {
-			if known := s.claimed(r); known != nil {
-				s.takeOver(s.keys.open, &attempt{posted: r, known: known})
-			}
-		}
-		defer s.turns.take(to)()
-		if s.keys.open.Err() == nil && s.signAnew(to, len(s.turns.of(to).unsent)) == nil { // or the gateway is closed
-			for _, r := range records {
-				s.dropBody(r.Key, r.Body)
-			}
-		}
-	}()
+	turn.unsent, turn.room, turn.repeating = records, maxBatch, true
+	go s.repeatClaims(to)
 	return nil
 }
 
-// claimed returns what the log says of a record's key, if that is a claim for the same message, and otherwise nil.
-func (s *sender) claimed(r *record) *record {
-	e, stage := s.keys.inLog(r.Key)
-	if stage != keylog.Claimed || e.To != r.To || e.Digest != r.Digest {
-		return nil
+func (s *sender) isClaimed(r *record) bool {
+	_, claimed := s.claimOf(r)
+	return claimed
+}
+
+// repeatClaims ends each claimed record as soon as it has been repeated. The log gets its receipt meanwhile.
+func (s *sender) repeatClaims(to client.Identity) {
+	repeated := map[string]bool{}
+	for r, claim := s.nextClaimed(to, nil); r != nil; r, claim = s.nextClaimed(to, r) {
+		reason := s.outOfTurn(&claim, func(key string) bool { return repeated[key] })
+		if reason == "" {
+			s.takeOver(r, &claim)
+		}
+		if s.keys.open.Err() != nil {
+			return
+		}
+		body := r.Body
+		if s.journal.mustSave(s.journal.endRepeat(r, &claim, reason)) != nil {
+			return // the gateway is closed
+		}
+		s.dropBody(r.Key, body)
+		if repeated[r.Key] = claim.Receipt != nil; claim.Receipt != nil {
+			s.keys.chores.add(func(c *chores) { c.receipts = append(c.receipts, claim) })
+			s.keys.reconciler.add(r.Key)
+		}
 	}
-	known := &record{Key: r.Key}
-	known.adopt(&e)
-	return known
+}
+
+// nextClaimed takes a record that has ended from a recipient's turn, and returns the next that is to be repeated.
+// Once there is none, it has the rest signed anew.
+func (s *sender) nextClaimed(to client.Identity, ended *record) (*record, keylog.Entry) {
+	defer s.turns.take(to)()
+	turn := s.turns.of(to)
+	turn.unsent = slices.DeleteFunc(turn.unsent, func(r *record) bool { return r == ended })
+	for _, r := range turn.unsent {
+		if claim, claimed := s.claimOf(r); claimed {
+			return r, claim
+		}
+	}
+	rest := turn.unsent
+	if turn.repeating = false; s.signAnew(to, len(rest)) == nil { // or the gateway is closed
+		for _, r := range rest {
+			s.dropBody(r.Key, r.Body)
+		}
+	}
+	return nil, keylog.Entry{}
+}
+
+// takeOver sends a claimed record's letter, and gives the claim its receipt if one comes.
+func (s *sender) takeOver(r *record, claim *keylog.Entry) {
+	delivery, err := repeat(s.keys.open, s.client, claim, r, s.bodies())
+	if err != nil {
+		s.log.Warn("a message that another copy had claimed has no receipt", "key", r.Key, "reason", err)
+		return
+	}
+	claim.Receipt, claim.Place = receiptOf(&delivery, delivery.Receipt.Message), nil
+}
+
+// endRepeat gives a pending record the outcome of its claim.
+func (j *journal) endRepeat(queued *record, e *keylog.Entry, reason string) error {
+	r := *queued
+	return j.db.Update(func(tx *boltfile.Tx) error {
+		err := tx.Bucket(queueBucket).Delete(r.queueKey()) // before its recipient can change
+		r.adopt(e)
+		r.Reason = cmp.Or(reason, r.Reason)
+		return errors.Join(err, finish(tx, &r))
+	})
 }
 
 var errNoOrigin = errors.New("its claim is from an earlier release, and lacks the envelope's time")
@@ -130,27 +178,31 @@ func repeat(
 // firstBefore returns the key of the earliest claim whose message may be due before that of a claim with a place.
 // A client begins a stream only once its earlier ones to that recipient have ended. So streams go in the order of their
 // first claims, and one that has begun goes before those that have not.
-func (s *sender) firstBefore(claim *keylog.Entry) (key string, found bool) {
+func (s *sender) firstBefore(claim *keylog.Entry, onItsWay func(key string) bool) (key string, found bool) {
 	type rival struct {
 		*keylog.Place
-		key string
+		key  string
+		salt uint64
 	}
 	var rivals []rival
 	orders := map[[8]byte]uint64{} // by stream
 	for _, e := range s.keys.keyLog.keys.ClaimsUpTo(math.MaxUint64).Entries {
 		if e.Pair() == claim.Pair() {
 			_, key := keylog.SplitScope(e.Key)
-			r := rival{cmp.Or(e.Place, new(keylog.Place)), key}
+			r := rival{cmp.Or(e.Place, new(keylog.Place)), key, e.Salt}
 			rivals, orders[r.Stream] = append(rivals, r), max(orders[r.Stream], r.Order)
 		}
 	}
 	at := claim.Place
 	rivals = slices.DeleteFunc(rivals, func(r rival) bool {
+		if onItsWay(r.key) {
+			return true
+		}
 		if r.Stream == at.Stream {
 			return r.Number() == 0 || r.Number() >= at.Number()
 		}
-		_, own := s.salts.Load(r.key)
-		return at.Number() > 1 || own || orders[r.Stream] > at.Order
+		salt, _ := s.salts.Load(r.key)
+		return at.Number() > 1 || salt == r.salt || orders[r.Stream] > at.Order
 	})
 	if len(rivals) == 0 {
 		return "", false

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
@@ -22,13 +23,14 @@ func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 		}
 		u.settle(offers[:1])
 		u.settle(offers[1:])
+		none := func(string) bool { return false }
 		for i, want := range offers {
 			u.restart()
 			u.use(randomKeys(1)...) // which restates the claims
 			s := &sender{keys: &keyView{keeper: &keeper{keyLog: u.log}}}
 			for _, o := range offers[i:] {
 				claim, _ := s.keys.inLog(o.Key)
-				if key, found := s.firstBefore(&claim); found == (o.Key == want.Key) || found && key != want.Key {
+				if key, found := s.firstBefore(&claim, none); found == (o.Key == want.Key) || found && key != want.Key {
 					t.Fatalf("%s waits for %q, while %s is next", o.Key, key, want.Key)
 				}
 			}
@@ -46,7 +48,7 @@ func TestPostsWaitBehindAnEarlyOneWhoseClaimIsRepeated(t *testing.T) {
 	first, claim := g.client.Pending()[0], claimOfA.Entries[0]
 	claim.Salt, claim.Place = first.Message.Salt, placeOf(first, nil)
 	g.hear(keylog.Contents{Entries: []keylog.Entry{claim}})
-	check(t, g.sender.takeBack(&record{To: bob, early: true}, first))
+	check(t, g.sender.takeBack(&record{To: bob}, first))
 	later := g.call("POST", "http://localhost/v1/messages?wait=0&to="+bob.String(), "later", "Idempotency-Key", "b")
 	if signed := len(g.client.Pending()); later.Code != http.StatusAccepted || signed > 0 {
 		t.Errorf("the later post gets %d, and %d messages are signed", later.Code, signed)
@@ -55,5 +57,30 @@ func TestPostsWaitBehindAnEarlyOneWhoseClaimIsRepeated(t *testing.T) {
 	check(t, g.Close())
 	if signed := len(open(t, config).client.Pending()); signed != 2 {
 		t.Errorf("after a restart %d messages are on their way", signed)
+	}
+}
+
+// No node answers, so a post that repeated its claim itself would take recoveryTime, and end as unknown.
+func TestAPostOfAClaimedKeyIsSavedAndKeepsToItsWait(t *testing.T) {
+	g := open(t, offline(t))
+	var claims keylog.Contents
+	for i, key := range []string{"a", "b", "c"} {
+		claim := claimOfA.Entries[0]
+		claim.Key, claim.Place = key, &keylog.Place{Position: mail.Position{Number: uint64(i + 1)}}
+		claims.Entries = append(claims.Entries, claim)
+	}
+	g.hear(claims)
+	target := "http://localhost/v1/messages?wait=0&to=" + bob.String()
+	post := func(key string, status int) {
+		t.Helper()
+		if got := g.call("POST", target, "hello", "Idempotency-Key", key); got.Code != status {
+			t.Fatalf("%s gets %d, want %d: %s", key, got.Code, status, got.Body)
+		}
+	}
+	post("a", http.StatusAccepted)
+	post("b", http.StatusAccepted) // its turn has come, since the one before is on its way
+	claim, _ := g.keys.inLog("c")
+	if reason := g.sender.outOfTurn(&claim, func(key string) bool { return key == "a" }); !strings.Contains(reason, "key b;") {
+		t.Errorf("the reason is %q", reason)
 	}
 }

@@ -11,7 +11,9 @@ type turn struct {
 	sync.Mutex
 	unsent []*record // the end of the queue, if the client has no room for it yet, or claims in it are being repeated
 	room   int       // for further records in unsent
-	users  int       // that hold it or wait for it; turns.mu guards this
+	// repeating says that a goroutine goes through the claims in unsent, and will hand on the rest.
+	repeating bool
+	users     int // that hold it or wait for it; turns.mu guards this
 }
 
 // turns has those that are in use. Its zero value is ready for use.
@@ -37,7 +39,7 @@ func (t *turns) take(to client.Identity) (release func()) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		taken.users--
-		if taken.users == 0 && len(taken.unsent) == 0 {
+		if taken.users == 0 && len(taken.unsent) == 0 && !taken.repeating {
 			delete(t.all, to)
 		}
 		taken.Unlock()
