@@ -60,7 +60,12 @@ type learning struct {
 	at map[quorum.Hash]time.Duration
 	// by is when it had all others that it has. One that walks every section's history would fill the memory.
 	by time.Duration
+	// former is when the party had each link before a new disk took that link away.
+	former map[quorum.Hash][]holding
 }
+
+// holding is a time for which a party had a link.
+type holding struct{ from, until time.Duration }
 
 func (l *learning) note(h *host, parent quorum.Hash) {
 	if len(h.w.scheduler.lanes) > 0 && len(l.at) >= maxLearned {
@@ -80,15 +85,36 @@ func (l *learning) when(parent quorum.Hash) time.Duration {
 	return l.by
 }
 
-// learnFrom notes the links that a node gains with another disk. A backup has some if the node was wiped since.
+// had reports whether a link that the party has was there at some moment too.
+func (l *learning) had(parent quorum.Hash, at time.Duration) bool {
+	covers := func(h holding) bool { return h.from < at && at < h.until }
+	return l.when(parent) < at || slices.ContainsFunc(l.former[parent], covers)
+}
+
+// learnFrom notes the links that a node loses and gains with another disk. A backup brings some after a wipe.
 func (n *Node) learnFrom(next kv.Store) {
+	l, present := &n.learned, n.disk.settled()
+	if l.former == nil {
+		l.former = map[quorum.Hash][]holding{}
+	}
+	for _, parent := range linksOnlyIn(present, next) {
+		l.former[parent] = append(l.former[parent], holding{l.when(parent), n.w.now})
+	}
+	for _, parent := range linksOnlyIn(next, present) {
+		l.note(n.host, parent)
+	}
+}
+
+// linksOnlyIn returns the keys whose links one store has, and the other lacks.
+func linksOnlyIn(store, other kv.Store) (parents []quorum.Hash) {
 	shelf := []byte{chainTable, linkShelf}
-	next.Scan(shelf, kv.Beyond(shelf), func(key, _ []byte) bool {
-		if _, held := n.disk.settled().Get(key); !held {
-			n.learned.note(n.host, quorum.Hash(key[len(shelf):]))
+	store.Scan(shelf, kv.Beyond(shelf), func(key, _ []byte) bool {
+		if _, held := other.Get(key); !held {
+			parents = append(parents, quorum.Hash(key[len(shelf):]))
 		}
 		return true
 	})
+	return parents
 }
 
 // checkTurn takes a turn's writes and frames. It reads them on the lane, and observes only questions and answers.
@@ -261,7 +287,7 @@ func (o *onlyNew) checkLacked(n *Node, q question, parents []quorum.Hash, m peer
 	}
 	o.w.reach(q.asker.host, func() {
 		for _, parent := range parents {
-			if _, held := q.asker.disk.settled().Get(shelved(linkShelf, parent)); held && q.asker.learned.when(parent) < q.at {
+			if _, held := q.asker.disk.settled().Get(shelved(linkShelf, parent)); held && q.asker.learned.had(parent, q.at) {
 				q.asker.host.report(OnlyNew, "%v answered %v with the link from %v, which it had when it asked, in %s",
 					n, q.asker, o.w.ledger.keys[parent].Ref, describe(m))
 			}
