@@ -63,6 +63,10 @@ func playRole(role string, args []string) {
 		playApplication(args[0])
 		return
 	}
+	if role == "puppet" {
+		playPuppet(args[0])
+		return
+	}
 	dir, run, ctx := args[0], must(strconv.Atoi(args[1])), context.Background()
 	c := must(client.Open(client.Config{
 		Network: must(node.ReadNetwork(os.Getenv("LANTERNET_NETWORK"))),

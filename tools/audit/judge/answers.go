@@ -13,7 +13,7 @@ import (
 // message is what became of one that was posted.
 type message struct {
 	Label
-	told  map[string]*Event // the first of Posted, Promised, Receipted and Unsent
+	told  map[string]*Event // the first of Posted, Promised, Receipted, Unsent and Forgotten
 	phase *phase
 
 	// These need signed bytes.

@@ -95,7 +95,7 @@ func (v *Verdict) index(e *Event) {
 		now.busy, now.samples = now.busy+e.Count, now.samples+1
 	case Fault, Refused:
 		v.counts[e.What+" "+e.Detail] += max(e.Count, 1)
-	case Posted, Promised, Receipted, Unsent:
+	case Posted, Promised, Receipted, Unsent, Forgotten:
 		v.tell(e, now)
 	}
 	for _, name := range []string{e.Actor, e.Message.To} {

@@ -22,12 +22,23 @@ const (
 type reader struct {
 	at      map[Label]time.Time // when it last had each letter
 	last    Label
-	unacked map[Label]bool // each was its last letter before a kill, and so may come once more
-	highest map[string]int // by sender
+	unacked map[Label]bool    // each was its last letter before a kill, and so may come once more
+	highest map[string]int    // by sender
+	newest  map[string]*Event // by sender: the latest posting of all that it has read
+	listed  time.Time
+	removed bool
+}
+
+// isOwed reports whether a message must reach this device.
+func (r *reader) isOwed(m *message) bool {
+	posted := m.told[Posted]
+	return !r.removed && (posted == nil || !posted.At.Before(r.listed))
 }
 
 func newReader() *reader {
-	return &reader{at: map[Label]time.Time{}, unacked: map[Label]bool{}, highest: map[string]int{}}
+	return &reader{
+		at: map[Label]time.Time{}, unacked: map[Label]bool{}, highest: map[string]int{}, newest: map[string]*Event{},
+	}
 }
 
 // MailboxOf returns the name of a reader's mailbox.
@@ -42,6 +53,13 @@ func (v *Verdict) judgeReading(e *Event) {
 		v.hold(Right, e.What == Passed, e, "%s", e.Detail)
 	case Restarted:
 		r.unacked[r.last] = true
+		for _, l := range e.Found {
+			r.unacked[l] = true
+		}
+	case Listed:
+		r.listed = e.At
+	case Removed:
+		r.removed = true
 	case Read:
 		if l, ok := v.identify(e); ok {
 			v.judgeLetter(r, e, l)
@@ -104,11 +122,27 @@ func (v *Verdict) judgeNewLetter(r *reader, e *Event, l Label) {
 	} else if v.hold(Authentic, told[Posted] != nil && l.To == MailboxOf(e.Actor), e, "%v was never sent to it", l) {
 		inOrder := l.Number > r.highest[l.From] || v.forgotten(told[Posted])
 		v.hold(Ordered, inOrder, e, "%v was read after number %d", l, r.highest[l.From])
+		v.judgeTurns(r, e, v.messages[l])
 	}
 	r.highest[l.From] = max(r.highest[l.From], l.Number)
 	if receipt := told[Receipted]; e.Following && receipt != nil {
 		wait := v.wait(v.messages[l], receipt.At, e)
 		v.hold(InTime, wait <= Deadline, e, "%v was read %.1f s after its receipt", l, wait.Seconds())
+	}
+}
+
+// judgeTurns demands that a new letter comes before all that another device of its sender posted after its receipt.
+func (v *Verdict) judgeTurns(r *reader, e *Event, m *message) {
+	posted, receipt := m.told[Posted], m.told[Receipted]
+	for from, other := range r.newest {
+		sibling := from != m.From && MailboxOf(from) == MailboxOf(m.From)
+		if sibling && receipt != nil {
+			const format = "%v was read after %v, which was posted after its receipt"
+			v.hold(Ordered, !receipt.At.Before(other.At), e, format, m, other.Message)
+		}
+	}
+	if newest := r.newest[m.From]; newest == nil || posted.At.After(newest.At) {
+		r.newest[m.From] = posted
 	}
 }
 
@@ -121,7 +155,7 @@ func (v *Verdict) judgeDrain(r *reader, drain *Event) {
 	for _, m := range v.boxes[MailboxOf(drain.Actor)] {
 		receipt := m.told[Receipted]
 		due := receipt != nil && receipt.At.Before(drain.Since) && !v.reportedLost(receipt)
-		if _, had := r.at[m.Label]; due && !had {
+		if _, had := r.at[m.Label]; due && !had && r.isOwed(m) {
 			missing = append(missing, m.Label)
 		}
 	}
@@ -135,6 +169,7 @@ func (v *Verdict) judgeUnread() {
 			_, had := r.at[m.Label]
 			receipt, promise := m.told[Receipted], m.told[Promised]
 			switch {
+			case !r.isOwed(m):
 			case m.swept: // Its reader may have stopped early, but must have left no gap.
 				v.hold(Ordered, had || m.Number > r.highest[m.From], m.told[Posted], "%s skipped %v", name, m)
 			case receipt != nil:
@@ -150,8 +185,11 @@ func undoes(restore, e *Event) bool {
 	return e.At.After(restore.Since.Add(-beforeBackup)) && e.At.Before(restore.At.Add(afterRestore))
 }
 
-// forgotten reports whether an event's machine was later put back to before it.
+// forgotten reports whether a sender was later put back to before an event about a message.
 func (v *Verdict) forgotten(e *Event) bool {
+	if v.messages[e.Message].told[Forgotten] != nil {
+		return true
+	}
 	return slices.ContainsFunc(v.of[Restored], func(r *Event) bool { return r.Machine == e.Machine && undoes(r, e) })
 }
 

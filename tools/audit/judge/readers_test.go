@@ -26,7 +26,10 @@ func TestViolationsInWhatApplicationsAreTold(t *testing.T) {
 	late.At, late.Following = at(32), true
 	elsewhere.Actor = "c"
 	kill, report := Event{Actor: "b", What: Restarted}, Event{At: at(9), Actor: "a", What: Reported}
-	saved := tell(Promised, one, 0)
+	saved, forgotten := tell(Promised, one, 0), tell(Forgotten, one, 3)
+	restore := Event{Actor: "b", What: Restarted, Found: []Label{one}}
+	further := func(what string, seconds int) Event { return Event{At: at(seconds), Actor: "b/2", What: what} }
+	sibling := Label{"a/2", "b", 1, 0}
 	whole := []Event{{What: Began, Count: 1}, {What: Ended}}
 	sent := []Event{tell(Posted, one, 0), tell(Posted, two, 0), tell(Receipted, two, 1)}
 
@@ -50,6 +53,17 @@ func TestViolationsInWhatApplicationsAreTold(t *testing.T) {
 		"a reported rollback":     {"", []Event{span(RolledBack, "", 0, 3), report, peek()}},
 		"a silent rollback":       {"never read", []Event{span(RolledBack, "", 0, 3)}},
 		"lost before a rollback":  {"never read", []Event{span(RolledBack, "", 4, 8), report}},
+
+		"forgotten when saved":   {"", []Event{saved, forgotten, get(two)}},
+		"forgotten and late":     {"", []Event{forgotten, get(two), get(one)}},
+		"forgotten, delivered":   {"never read", []Event{forgotten, tell(Receipted, one, 4), get(two)}},
+		"a restored reader":      {"", []Event{get(one), get(two), restore, get(one), get(two)}},
+		"and a second repeat":    {"twice", []Event{get(one), get(two), restore, get(one), get(one)}},
+		"before a device's time": {"", []Event{further(Listed, 1), get(two)}},
+		"in a device's time":     {"never read by b/2", []Event{further(Listed, 0), get(two)}},
+		"a lost device":          {"", []Event{further(Removed, 3), get(two)}},
+		"devices at once":        {"", []Event{tell(Posted, sibling, 0), get(sibling), get(two)}},
+		"devices out of turn":    {"after its receipt", []Event{tell(Posted, sibling, 2), get(sibling), get(two)}},
 
 		"out of order":     {"after number", []Event{get(two), get(one)}},
 		"invented":         {"never sent", []Event{get(two), get(three)}},

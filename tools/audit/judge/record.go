@@ -40,7 +40,8 @@ type Event struct {
 	Following, Stranded, Unproved bool          `json:",omitempty"`
 }
 
-// Label names a message. It must be read after those with the same From and To and a lower Number.
+// Label names a message. It must be read after those with the same From and To and a lower Number,
+// and after those of its sender's other devices that had receipts when it was posted. From is an Actor.
 // Run tells apart what a sender signed for one number before and after a kill.
 type Label struct {
 	From, To    string
@@ -64,7 +65,10 @@ const (
 	Down       = "down"        // Machine has stopped, or lost power
 	Restored   = "restored"    // Machine has been put back to its backup of Since
 	RolledBack = "rolled back" // so has every node
-	Restarted  = "restarted"   // a client was killed, and its disk is intact
+	Restarted  = "restarted"   // a client was killed. It may read its last letter again, and those in Found.
+	Forgotten  = "forgotten"   // a restore or a loss has taken Message from its sender, who knew of no acceptance
+	Listed     = "listed"      // a further device was added, and is owed the mail that is posted from now on
+	Removed    = "removed"     // a device is lost, and is owed no more mail
 	Leaked     = "leaked"      // attackers were given the expired key with the Ref in Bytes
 	Abandoned  = "abandoned"   // the run ends while the network waits for its operator
 	Planned    = "planned"     // the reader's host expects a Message, with the payload's hash in Bytes
