@@ -14,7 +14,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release quick test lint lint-python open-bugs devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release cross emulated quick test lint lint-python open-bugs devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -22,18 +22,24 @@ build: ## Build the programs into bin/
 release: ## Make an archive for each platform in bin/release, with checksums; VERSION=v1.2.3 names it
 	deploy/release.sh
 
+cross: ## Compile the program, the Go client and the examples for each platform of a release, and all else for 32-bit ARM
+	CGO_ENABLED=0 GOOS=linux GOARCH=arm GOARM=6 go build ./...
+	for platform in linux-arm64 darwin-amd64 darwin-arm64 windows-amd64; do \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build ./cmd/lanternet ./examples/... || exit 1; \
+	done
+
 quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
 	go test -short -vet=off ./...
 
 # A large machine runs all stages at once. A small one runs the first beside each of the others in turn.
 # The stage open-bugs runs last and alone, since it starts over a hundred nodes.
 # Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
-STAGES := simulated live race typescript unit lanes lint
+STAGES := simulated live race typescript unit lanes lint cross
 SMALL = $(shell [ "$$(nproc)" -lt 16 ] && echo yes)
 JOBS ?= $(if $(SMALL),2,$(words $(STAGES)))
 STAGE_FLAGS := --no-print-directory --keep-going --output-sync=target
 # These use no real clock, so they cannot fail by sharing the machine with each other.
-CLOCKLESS := simulated lanes lint
+CLOCKLESS := simulated lanes lint cross
 
 test: ## Run the linters and all tests; JOBS=1 gives each stage that uses a real clock the machine to itself
 ifeq ($(JOBS),1)
@@ -94,6 +100,10 @@ open-bugs: clients/typescript/node_modules browser/node_modules ## Show the open
 		$(SUDO) sh -c 'apt-get update && apt-get install -y iproute2 strace openssl chromium'
 	cd clients/typescript && npm run build
 	go test -count=1 -timeout 3h ./internal/livetest/openbugs -scripts $(if $(SMALL),2,16) $(if $(ONLY),-v -run 'OpenBugs/^($(ONLY))$$') $(if $(CONTROL),-control)
+
+emulated: ## Send and read as Windows under Wine, and as 32-bit ARM under QEMU, which it installs on Debian; ONLY=Windows or ARM picks one
+	(command -v wine && command -v qemu-arm) || $(SUDO) sh -c 'apt-get update && apt-get install -y --no-install-recommends wine wine64 qemu-user'
+	go test -v -count=1 -timeout 30m ./internal/livetest/emulated -emulated -run 'Test$(ONLY)'
 
 slow-tests: ## Measure which tests `make quick` must leave out, after adding a slow one
 	go run ./internal/lab/slow/measure

@@ -79,13 +79,14 @@ func (f *fileCopy) create() (*os.File, error) {
 		return nil, err
 	}
 	defer rawio.Inherit(f.path + unfinishedCopy)
-	return os.OpenFile(f.path+unfinishedCopy, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	return rawio.Create(f.path+unfinishedCopy, 0o600)
 }
 
 // publish syncs a file that create has made, and gives it its name.
 func (f *fileCopy) publish(file *os.File) error {
 	dir := filepath.Dir(f.path)
-	return errors.Join(file.Sync(), os.Rename(file.Name(), f.path), syncDir(dir), syncDir(filepath.Dir(dir)))
+	return errors.Join(
+		file.Sync(), rawio.Replace(file.Name(), f.path), rawio.SyncDir(dir), rawio.SyncDir(filepath.Dir(dir)))
 }
 
 // sum notes the hash of each part of a content. It stops beyond mail.MaxFile.
@@ -210,12 +211,15 @@ func (s *Sending) Mend(content io.Reader) error {
 	}
 	kept := &s.post.copy
 	mended := fileCopy{path: kept.path}
+	kept.close() // Windows replaces no file that is open. Nothing reads the copy of a file that is held.
 	if _, err := mended.write(content); err != nil {
 		mended.remove()
-		return err
+		s.stream.c.driver.mu.Lock()
+		defer s.stream.c.driver.mu.Unlock()
+		kept.content = nil
+		return errors.Join(err, kept.open())
 	}
 	s.stream.c.driver.mu.Lock()
-	kept.close()
 	kept.content = mended.content
 	err := s.post.sumLate()
 	s.stream.c.driver.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -25,7 +26,7 @@ type spool struct {
 
 // namelessFile returns a file that goes when it is closed.
 func namelessFile(dir string) (*os.File, error) {
-	file, err := os.CreateTemp(dir, "lanternet-")
+	file, err := rawio.CreateTemp(dir, "lanternet-")
 	if err != nil {
 		return nil, err
 	}

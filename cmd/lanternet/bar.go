@@ -33,7 +33,7 @@ func (a *app) newBar() *bar {
 	b := &bar{out: queuedNotes{a}, shown: time.Now()}
 	if file, ok := out.(*os.File); ok {
 		info, err := file.Stat()
-		b.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0
+		b.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0 && takesEscapes(file)
 	}
 	return b
 }

@@ -28,12 +28,12 @@ func (a *app) addCommands(root *cobra.Command) {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Trying it:", a.upCommand())
+	group("Trying it:", withNodes(a.upCommand()))
 	group("Mail:", a.keygenCommand(), a.sendCommand(), a.awaitCommand(), a.recvCommand(), a.confirmCommand(),
 		a.mailboxCommand(), a.devicesCommand(), a.gatewayCommand())
 	group("Looking closer:", a.traceCommand(), a.chainCommand(), a.verifyCommand(), a.stampCommand())
-	group("Running nodes:", a.nodeCommand(), a.statusCommand(), a.leaveCommand(), a.doctorCommand(),
-		a.networkCommand(), a.rescueCommand(), a.checkpointCommand())
+	group("Running nodes:", withNodes(a.nodeCommand()), a.statusCommand(), withNodes(a.leaveCommand()),
+		withNodes(a.doctorCommand()), a.networkCommand(), a.rescueCommand(), a.checkpointCommand())
 	root.AddCommand(a.versionCommand())
 }
 

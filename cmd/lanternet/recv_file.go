@@ -35,6 +35,9 @@ func safeName(name string) (stem, extension string) {
 		extension = ""
 	}
 	stem = strings.TrimSuffix(name, extension)
+	if !filepath.IsLocal(name) { // Windows takes it for a device, such as NUL or COM1
+		stem = "_" + stem
+	}
 	return strings.ToValidUTF8(stem[:min(len(stem), maxStem)], ""), extension
 }
 
@@ -113,6 +116,7 @@ func writeDraft(path string, content io.Reader) (sum []byte, err error) {
 		return nil, err
 	}
 	rawio.Inherit(path)
+	markAsDownloaded(path)
 	hash := sha256.New()
 	_, err = io.Copy(io.MultiWriter(file, hash), content)
 	return hash.Sum(nil), errors.Join(err, file.Sync(), file.Close())
@@ -123,7 +127,7 @@ func hasSum(path string, sum []byte) bool {
 	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
-	file, err := os.Open(path)
+	file, err := os.OpenFile(path, rawio.ReadAndSync, 0)
 	if err != nil {
 		return false
 	}

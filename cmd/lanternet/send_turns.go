@@ -3,12 +3,11 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"os"
 	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
@@ -34,7 +33,7 @@ func (w waiters) join() (leave func()) {
 	if err != nil {
 		return func() {}
 	}
-	_ = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) // the next try joins again
+	_ = rawio.TryLock(file, rawio.Shared) // the next try joins again
 	return func() { _ = file.Close() }
 }
 
@@ -45,7 +44,7 @@ func (w waiters) any() bool {
 		return false
 	}
 	defer file.Close()
-	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == unix.EWOULDBLOCK
+	return errors.Is(rawio.TryLock(file, rawio.Exclusive), rawio.ErrLocked)
 }
 
 // sendInTurns sends the lines of an input that may be silent for days. It closes c, and any client that it opens.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,14 +49,9 @@ type settings struct {
 	logLevel          slog.Level
 }
 
-// dataPath returns a default place for data, by the XDG convention.
+// dataPath returns a default place for data.
 func dataPath(name string) string {
-	base := os.Getenv("XDG_DATA_HOME")
-	if base == "" {
-		home, _ := os.UserHomeDir() // without one, the path is relative
-		base = filepath.Join(home, ".local", "share")
-	}
-	return filepath.Join(base, "lanternet", name)
+	return filepath.Join(cmp.Or(os.Getenv("XDG_DATA_HOME"), dataHome()), "lanternet", name)
 }
 
 func dirFlag(cmd *cobra.Command, dir *string) {

@@ -75,7 +75,7 @@ func create(path string) error {
 	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(dir, ".draft")
+	draft, err := rawio.CreateTemp(dir, ".draft")
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -17,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
+	"github.com/lanternet/lanternet/internal/daemon/store"
 	"github.com/lanternet/lanternet/internal/daemon/transport"
 )
 
@@ -115,11 +115,12 @@ func key(dir node.Dir, network *chain.Network) Finding {
 
 // space checks that the disk has room, and enough for the node to reach its cap.
 func space(dir string, toCap int64) Finding {
-	var stat syscall.Statfs_t
-	if err := errors.Join(rawio.MakeDir(dir, 0o700), syscall.Statfs(dir, &stat)); err != nil {
+	made := rawio.MakeDir(dir, 0o700)
+	usage, err := store.Disk().GetDiskUsage(dir)
+	if err = errors.Join(made, err); err != nil {
 		return Finding{"space", Failed, err.Error(), "choose another --dir"}
 	}
-	free := stat.Bavail * uint64(stat.Bsize)
+	free := usage.AvailBytes
 	detail := humanize.Bytes(free) + " free"
 	switch {
 	case free < minFree:

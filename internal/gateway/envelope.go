@@ -121,7 +121,7 @@ func (b bodies) write(r *record, content io.Reader) (int64, error) {
 	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return 0, err
 	}
-	file, err := os.CreateTemp(dir, "")
+	file, err := rawio.CreateTemp(dir, "")
 	if err != nil {
 		return 0, err
 	}

@@ -12,10 +12,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
@@ -69,12 +66,6 @@ func newWebhook(config *Config) *webhook {
 		// A redirect would turn the POST into a GET, whose success would lose the letter.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-}
-
-func limitUnsent(_, _ string, conn syscall.RawConn) error {
-	return conn.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) // it only helps slow readers
-	})
 }
 
 func (h *webhook) hand(ctx context.Context, letter *client.Letter, take func() error) error {

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -109,7 +108,7 @@ func lock(dir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := rawio.TryLock(file, rawio.Exclusive); err != nil {
 		return nil, errors.Join(ErrRunning, file.Close())
 	}
 	return file, nil
@@ -279,6 +278,6 @@ func (n *Net) Close() {
 
 // unlock lets go of both locks. A child that is being started has a copy of every file for a moment, so closing would not free the first at once.
 func (n *Net) unlock() {
-	_ = syscall.Flock(int(n.lock.Fd()), syscall.LOCK_UN)
+	rawio.Unlock(n.lock)
 	_, _ = n.nodesLock.Close(), n.lock.Close() // nothing was written through them
 }

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/daemon/node"
@@ -51,7 +50,7 @@ func (n *Net) spawn(member Node) error {
 		"--listen", member.Endpoint, "--api", strings.TrimPrefix(member.API, "http://"), "--admin", "off")
 	cmd.Stderr, cmd.ExtraFiles = log, []*os.File{n.nodesLock}
 	// In a group of its own, it is spared the signals that a shell sends to a whole job, and stops when Close says so.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.SysProcAttr = rawio.OwnGroup()
 	p := &process{cmd: cmd, exited: make(chan struct{})}
 	if p.leash, err = cmd.StdinPipe(); err != nil {
 		return err

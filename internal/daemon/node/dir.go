@@ -198,14 +198,8 @@ func ReadNetwork(path string) (*chain.Network, error) {
 
 // ReadKey reads a key file, unless other users could read it too.
 func ReadKey(path string) (*quorum.Secret, error) {
-	info, err := os.Stat(path)
-	if err != nil {
+	if err := rawio.CheckPrivate(path); err != nil {
 		return nil, err
-	}
-	// Kubernetes gives that mode to every file of a volume at each mount, and the image has no shell to undo it.
-	mended := info.Mode().Perm() == 0o660 && os.Chmod(path, 0o600) == nil
-	if info.Mode().Perm()&0o077 != 0 && !mended {
-		return nil, fmt.Errorf("%s is open to other users; run chmod 600 on it", path)
 	}
 	file, err := textfile.Read(path)
 	if err != nil {
@@ -227,16 +221,16 @@ func ReplaceFile(path string, data []byte) error {
 	old, err := os.Lstat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return write(path, data, 0o644, inherit, os.Rename)
+		return write(path, data, 0o644, inherit, rawio.Replace)
 	case err != nil:
 		return err
 	case !old.Mode().IsRegular():
 		return fmt.Errorf("%s is not a regular file, nor a link to one", path)
 	}
-	return write(path, data, 0o600, func(draft *os.File) error {
+	return write(path, data, rawio.DraftMode, func(draft *os.File) error {
 		rawio.CopyOwner(draft, old)
 		return draft.Chmod(old.Mode().Perm())
-	}, os.Rename)
+	}, rawio.Replace)
 }
 
 func inherit(draft *os.File) error {
@@ -245,7 +239,7 @@ func inherit(draft *os.File) error {
 }
 
 // write syncs a draft, to which prepare gives its owner. Then publish gives it its name: rawio.Publish never replaces
-// a file, and os.Rename does.
+// a file, and rawio.Replace does.
 func write(
 	path string, data []byte, mode fs.FileMode,
 	prepare func(draft *os.File) error, publish func(draft, path string) error,
@@ -254,7 +248,7 @@ func write(
 	if err := rawio.MakeDir(dir, 0o700); err != nil {
 		return err
 	}
-	draft, err := os.OpenFile(filepath.Join(dir, ".draft"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	draft, err := rawio.Create(filepath.Join(dir, ".draft"+rand.Text()), mode)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/daemon/store"
@@ -16,7 +15,7 @@ import (
 
 // LeaveSignal asks a node's process to leave for good. A request to leave uses no socket, so only the node's
 // own user and root can make one. The node answers in its directory, where the answer outlasts the process.
-const LeaveSignal = syscall.SIGUSR1
+const LeaveSignal = rawio.UserSignal
 
 // hasLeft is the last text of the departure file. Each earlier text says what keeps the node.
 const hasLeft = "left"
@@ -44,7 +43,11 @@ func (d Dir) AskToLeave() error {
 	case pid <= 0:
 		return fmt.Errorf("the node of %s runs in another container, or on another machine", d)
 	}
-	if err := syscall.Kill(pid, LeaveSignal); err != nil {
+	process, err := os.FindProcess(pid)
+	if err == nil {
+		err = errors.Join(process.Signal(LeaveSignal), process.Release())
+	}
+	if err != nil {
 		return fmt.Errorf("signalling the node's process, %d: %w", pid, err)
 	}
 	return nil

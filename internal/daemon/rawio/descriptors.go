@@ -26,11 +26,11 @@ var errNoShare = errors.New("too few descriptors are left")
 
 // Control fails if a new socket is beyond the share. It fits a net.Dialer.
 func (s Share) Control(_, _ string, socket syscall.RawConn) (err error) {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+	limit, limited := descriptorLimit()
+	if !limited {
 		return nil
 	}
-	room := limit.Cur - min(limit.Cur/2, storeDescriptors)
+	room := limit - min(limit/2, storeDescriptors)
 	_ = socket.Control(func(fd uintptr) { // it fails only once the socket is closed
 		if uint64(fd) >= room/4*uint64(s) {
 			err = errNoShare

@@ -1,11 +1,15 @@
 package rawio
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/rogpeppe/go-internal/robustio"
 )
 
 // Publish gives a finished draft its name, or fails with fs.ErrExist. The caller removes the draft if it is left.
@@ -21,16 +25,16 @@ func Publish(draft, path string) error {
 	return nil
 }
 
-// SyncDir makes the names in a directory durable.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+// Replace is os.Rename. Windows refuses while any program reads either file, so there it tries for two seconds.
+func Replace(draft, path string) error { return robustio.Rename(draft, path) }
+
+// CreateTemp is Create, for a private file whose name is a prefix and a random text. An empty dir is the system's.
+func CreateTemp(dir, prefix string) (*os.File, error) {
+	return Create(filepath.Join(cmp.Or(dir, os.TempDir()), prefix+rand.Text()), 0o600)
 }
 
 // MakeDir is os.MkdirAll, and makes the name of each new directory durable. Its owner is as with Inherit.
+// A mode that gives others nothing makes it private on Windows too.
 func MakeDir(path string, mode fs.FileMode) error {
 	parent := filepath.Dir(filepath.Clean(path))
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
@@ -39,7 +43,7 @@ func MakeDir(path string, mode fs.FileMode) error {
 	if err := MakeDir(parent, mode); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, mode); err != nil {
+	if err := makeOneDir(path, mode); err != nil {
 		return err
 	}
 	Inherit(path)

@@ -2,7 +2,6 @@ package rawio
 
 import (
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,19 +26,4 @@ func renameUnlessTaken(from, to string) error { return unix.RenamexNp(from, to, 
 func Direct(fd uintptr) error {
 	_, err := unix.FcntlInt(fd, unix.F_NOCACHE, 1)
 	return err
-}
-
-// ReadCached never reads on macOS, which cannot promise not to wait.
-func ReadCached(uintptr, []byte, int64) bool { return false }
-
-// StatCached never looks on macOS, likewise.
-func StatCached(string) (_ Stamp, ok bool) { return Stamp{}, false }
-
-func askForStamps(uintptr) {}
-
-func sinceReadable(uintptr) time.Duration { return 0 }
-
-func receive(fd uintptr, p []byte) (n int, stamp time.Time, err error) {
-	n, err = Read(fd, p)
-	return n, stamp, err
 }

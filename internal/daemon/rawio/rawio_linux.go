@@ -1,4 +1,5 @@
-// Package rawio makes system calls without telling the Go scheduler.
+// Package rawio has what differs among systems: private and durable files, locks, and, on Linux, system calls
+// that do not tell the Go scheduler.
 //
 // An ordinary call wakes the scheduler's monitor thread, which then polls every
 // 20 µs, and soon starts another thread in case the call blocks. A node sleeps

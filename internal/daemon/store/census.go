@@ -8,7 +8,6 @@ import (
 	"maps"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,10 +44,8 @@ type inode struct{ device, number uint64 }
 
 // inodeOf is zero for a file in memory.
 func inodeOf(info fs.FileInfo) inode {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return inode{uint64(stat.Dev), stat.Ino} //nolint:unconvert // its type differs among systems
-	}
-	return inode{}
+	device, number := rawio.FileID(info)
+	return inode{device, number}
 }
 
 func newCensus(disk vfs.FS, dir string) *census {

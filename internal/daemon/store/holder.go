@@ -5,7 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
+
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 // Holder reports whether another process has the store in dir open, and which.
@@ -21,9 +22,5 @@ func Holder(dir string) (pid int, held bool, err error) {
 		return 0, false, err
 	}
 	defer file.Close()
-	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
-	if err := syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock); err != nil {
-		return 0, false, err
-	}
-	return int(lock.Pid), lock.Type != syscall.F_UNLCK, nil
+	return rawio.LockHolder(file)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (t *Transport) trimTo(limit int, kept bool) {
 		t.mu.Unlock()
 		return
 	}
-	slices.SortFunc(idle, func(a, b *peer) int { return int(a.conn.active.Load() - b.conn.active.Load()) })
+	slices.SortFunc(idle, func(a, b *peer) int { return cmp.Compare(a.conn.active.Load(), b.conn.active.Load()) })
 	var chosen []*conn
 	for _, p := range idle[:min(surplus, len(idle))] {
 		chosen = append(chosen, p.conn)

@@ -40,7 +40,7 @@ func (h *holdings) checkBoxes(n *Node) {
 	pasts := map[mail.Stream]uint64{}
 	for _, e := range boxes {
 		at, size, certified := e.Released, 0, e.Certified == mail.Position{}
-		for _, m := range ledger.First(e, 0, e.Head.Number, 1<<40) {
+		for _, m := range ledger.First(e, 0, e.Head.Number, 1<<30) {
 			if m.After == at && m.Stream == e.Stream {
 				at, size = m.Position(w.Network), size+stream.Size(&m)
 				certified = certified || at == e.Certified

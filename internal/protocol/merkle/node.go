@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/wire"
@@ -12,7 +13,7 @@ const (
 	// leafRecords is small, because a change to one record writes its whole leaf again.
 	leafRecords = 8
 	// maxCount keeps sums of counts from overflowing.
-	maxCount = 1 << 40
+	maxCount = min(1<<40, math.MaxInt/32)
 	// uncounted stands for the size of a tree of which only the root hash is known.
 	uncounted = maxCount + 1
 	digits    = 2 * len(Key{})

@@ -1,3 +1,5 @@
+//go:build unix
+
 package rawio
 
 import (
@@ -40,6 +42,14 @@ func CopyOwner(draft *os.File, old fs.FileInfo) {
 func HasOtherNames(info fs.FileInfo) bool {
 	stat := statOf(info, nil)
 	return stat != nil && stat.Nlink > 1
+}
+
+// FileID returns a file's device and inode, which are zero for a file in memory.
+func FileID(info fs.FileInfo) (device, inode uint64) {
+	if stat := statOf(info, nil); stat != nil {
+		return uint64(stat.Dev), stat.Ino //nolint:unconvert // its type differs among systems
+	}
+	return 0, 0
 }
 
 func statOf(info fs.FileInfo, err error) *syscall.Stat_t {

@@ -1,8 +1,10 @@
+//go:build !linux
+
 package rawio
 
 import "time"
 
-// Alarm is, on macOS, one of Go's timers.
+// Alarm is, beyond Linux, one of Go's timers.
 type Alarm struct{ timer *time.Timer }
 
 // NewAlarm returns an alarm that is not set. Ring must not block, and may also be called for nothing.
