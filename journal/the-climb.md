@@ -7,3 +7,19 @@ The machines are virtual, with two cores each. Their traffic goes through tunnel
 
 **Question.** [25 machines](where-the-time-goes.md) have 50 sections, so a section soon knows every other's key and leader. What grows at 200 sections: keys, handshakes or searches? Does the checker call any receipt forged, as it did [on 500](many-hosts.md#receipts-whose-chains-are-on-other-hosts)?
 The simulator has passed builds that failed on real machines, and one machine cannot carry 5,000 nodes.
+
+**Answer.** It passed, at c2308029 with seed 7: all 389,016 messages had receipts in time, and were read once and in order. [The report](the-climb-100-before-report.txt) has every stretch.
+
+| | 25 machines | 100 machines | Aim |
+|---|---|---|---|
+| Quiet: p50, p99 (ms) | 719, 1,158 | 657, 968 | p99 of 800 |
+| Quiet: CPU (ms) and kB for a message | 35, 163 | 31, 170 | A third more, at most |
+| Quiet: the median machine is busy for | About half | 41% | 35% |
+| The healing: CPU for a message (ms) in its 10 s | 68 | 68 | |
+| The last receipt after the heal (s) | 12.5 | 20.9 | 30 |
+| The slowest receipt (s) | 27.4 | 29.4 | |
+| Largest node (MiB) | 77 | 97 | 80 |
+
+- **The healing grows.** In its 10 s, routed questions and their answers were 39,000 of 105,000 frames a second, and there were 12,400 ends of handshakes a second, against 500 when quiet.
+- **The quiet p99 is set by messages that poll.** They were 17 of the 26 slowest that were followed.
+- **Half of a machine's load is not the nodes'.** They take 20% of the cores, the tunnels 15% and the hypervisor 7%.

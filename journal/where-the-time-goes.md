@@ -2,7 +2,7 @@
 
 ## The question for 25 machines
 
-On one machine of 32 cores, [guesses](guesses.md) took p99 from about 1.7 s to about 0.7 s. That run has four sections, so nearly every route is one hop, and it shares one kernel and one disk.
+On one machine of 32 cores, [guesses](guesses.md) took p99 from about 1.7 s to about 0.7 s. That run has few sections, so routes are short, and it shares one kernel and one disk.
 Does the gain hold with 50 sections on separate machines, where does the wait go there, and why are the slowest messages slow? 25 machines are the smallest stand-in with earlier figures to compare.
 
 ## The table
@@ -44,7 +44,7 @@ In the quiet stretch the cores were 48% idle. The nodes computed for 13%, sent f
 
 The typical wait is 2.1 times its limit, and the slowest 1% 2.5 times. Machines mostly wait, so it is coordination.
 
-1. **Batches are a third of the typical wait,** while half of the cores are idle. We first blamed the hypervisor, which took 6.7 of 50 cores, since a batch waits longer with lag (`load.Stretch`). The runs below have the same share with 0.6 to 1.0 cores taken, so that is not the cause. `Gauge.Thrift` and `maxYoung` also hold batches, and no run has varied any of the three.
+1. **Batches are a third of the typical wait,** while half of the cores are idle. We first blamed the hypervisor, and then took the cause for unknown. It is [the rule](utilization.md): once the median voter is 35% busy, a message waits for a batch for as long as its receipt would still come within 680 ms. So it raises the typical wait, and the p99 by less.
 2. **Keys are a third of the slowest waits** under every fault, and handovers another third under churn.
 3. **Messages behind another still poll** ([guesses](guesses.md#what-is-left-of-the-wait)).
 
