@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
+import { execSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, describe, test } from "node:test";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
-import { startNetwork } from "../clients/typescript/dist/test/network.js";
+import { program, startNetwork } from "../clients/typescript/dist/test/network.js";
 
 // The tests share one network, and each starts where the one before left it.
 describe("in Chromium, on 50 real nodes", () => {
@@ -179,6 +179,27 @@ describe("in Chromium, on 50 real nodes", () => {
     await screenshot("waiting");
     await Promise.all([sent, local.map("restart", dead)]);
     await map.locator(".dot.down").first().waitFor({ state: "detached" });
+  });
+
+  test("`lanternet map` shows the network from its file alone, and can change nothing", async (t) => {
+    const watcher = spawn(program, ["map", "--json", "--network", local.up.network_file]);
+    t.after(() => watcher.kill());
+    const url = JSON.parse(await once(watcher.stdout, "data")).map;
+    const page = await browser.newPage({ viewport: { width: 1360, height: 820 } });
+    page.on("pageerror", (error) => errors.push(error.message));
+    await page.goto(url);
+    await page.locator("#nodes", { hasText: "50" }).waitFor();
+    assert.deepEqual(await page.locator(".lantern .name").allTextContents(), ["0", "1"]);
+    assert.equal(await page.locator("button:visible").count(), 0);
+    for (const action of ["add", "kill", "send"]) {
+      assert.equal((await fetch(`${url}/${action}`, { method: "POST", body: "[7]" })).status, 405);
+    }
+    await local.map("kill", [7]);
+    await page.locator(".dot.down").waitFor({ state: "attached" });
+    await page.screenshot({ path: "../bin/screenshots/read-only.png" });
+    await local.map("restart", [7]);
+    await page.locator(".dot.down").waitFor({ state: "detached" });
+    await page.close();
   });
 
   test("a node can be chosen from a list", async () => {

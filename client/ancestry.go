@@ -18,7 +18,7 @@ func (c *Client) Ancestry(ctx context.Context, head chain.Ref) error {
 	if _, found := gap(); !found {
 		return nil
 	}
-	_, census, err := c.census(ctx, head.Prefix.First())
+	_, census, err := c.Census(ctx, head.Prefix.First())
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func countStalled(ctx context.Context, members []remote.Node) int {
 
 // pingSection also returns the members that have answered, the quickest first.
 func (c *Client) pingSection(ctx context.Context, a address.Address) (count Headcount, up []remote.Node, err error) {
-	_, census, err := c.census(ctx, a)
+	_, census, err := c.Census(ctx, a)
 	if err != nil {
 		return Headcount{}, nil, err
 	}
@@ -93,8 +93,8 @@ func (c *Client) pingSection(ctx context.Context, a address.Address) (count Head
 	return count, up, context.Cause(ctx)
 }
 
-// census returns the key and the verified members of the section that holds an address, each where it has moved to.
-func (c *Client) census(ctx context.Context, a address.Address) (chain.Trusted, *chain.Census, error) {
+// Census returns the key and the verified members of the section that holds an address, each where it has moved to.
+func (c *Client) Census(ctx context.Context, a address.Address) (chain.Trusted, *chain.Census, error) {
 	t, found := c.newTask(), new(clientcore.Members)
 	err := t.run(ctx, clientcore.FindMembers{Task: &t.Task, Address: a, Found: found})
 	return found.Key, found.Census, err

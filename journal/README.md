@@ -115,6 +115,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [A gateway for services](gateway-services.md)
 - [Two applications from the guide alone](from-the-guide.md)
 - [The speed of each interface](interfaces.md)
+- [Windows, 32-bit ARM, and a map of any network](platforms.md)
 - [Envelopes, whole files and answers](files.md)
 - [One rule for saved files](saved-files.md)
 - [Clients on slow lines, and behind firewalls](slow-lines.md)

@@ -63,20 +63,28 @@ func (a *app) chainCommand() *cobra.Command {
 	cmd.Flags().StringVar(&r.evidenceDir, "evidence", "", "save each fork in this `directory`, for \"lanternet verify\"")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long to wait")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		text := append(args, "*")[0]
-		scope, err := address.ParsePrefix(text)
+		scope, err := scopeOf(r.home, args)
 		if err != nil {
-			id, err := r.resolve(text)
-			if err != nil {
-				return err
-			}
-			scope = id.Address().Prefix(address.MaxLen)
+			return err
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout)
 		defer cancel()
 		return r.run(ctx, scope)
 	}
 	return cmd
+}
+
+// scopeOf reads a prefix or an identity. With neither, the scope is the whole network.
+func scopeOf(h *home, args []string) (address.Prefix, error) {
+	text := append(args, "*")[0]
+	if scope, err := address.ParsePrefix(text); err == nil {
+		return scope, nil
+	}
+	id, err := h.resolve(text)
+	if err != nil {
+		return address.Prefix{}, err
+	}
+	return id.Address().Prefix(address.MaxLen), nil
 }
 
 func (r *chainRun) run(ctx context.Context, scope address.Prefix) error {

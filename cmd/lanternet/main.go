@@ -31,7 +31,7 @@ func (a *app) addCommands(root *cobra.Command) {
 	group("Trying it:", withNodes(a.upCommand()))
 	group("Mail:", a.keygenCommand(), a.sendCommand(), a.awaitCommand(), a.recvCommand(), a.confirmCommand(),
 		a.mailboxCommand(), a.devicesCommand(), a.gatewayCommand())
-	group("Looking closer:", a.traceCommand(), a.chainCommand(), a.verifyCommand(), a.stampCommand())
+	group("Looking closer:", a.traceCommand(), a.chainCommand(), mapCommand(a), a.verifyCommand(), a.stampCommand())
 	group("Running nodes:", withNodes(a.nodeCommand()), a.statusCommand(), withNodes(a.leaveCommand()),
 		withNodes(a.doctorCommand()), a.networkCommand(), a.rescueCommand(), a.checkpointCommand())
 	root.AddCommand(a.versionCommand())

@@ -57,7 +57,7 @@ func (a *app) upCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "up", Short: "Run a whole network on this machine", Long: upHelp, Args: cobra.NoArgs}
 	u := &upRun{home: a.newHome(cmd)}
 	cmd.Flags().StringVar(&u.config.Dir, "dir", localDir, "`directory` of the network")
-	cmd.Flags().IntVar(&u.config.Nodes, "nodes", 100, "how many nodes a new network has")
+	cmd.Flags().IntVar(&u.config.Nodes, "nodes", 25, "how many nodes a new network has")
 	// This makes up a check that ends by itself. It is off because people want the network to stay, so turn it on in scripts. No gain was
 	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&u.once, "once", false, "stop after the first message")

@@ -27,7 +27,7 @@ func readme(t *testing.T, language string) (blocks []string) {
 func TestReadme(t *testing.T) {
 	slow.BesideIfRoom(t)
 	if testing.Short() {
-		t.Skip("it starts 100 processes")
+		t.Skip("it starts 25 processes")
 	}
 	var commands [][]string
 	for _, match := range regexp.MustCompile(`(?m)^go run \./cmd/lanternet ([^#\n]*)`).FindAllStringSubmatch(strings.Join(readme(t, "sh"), ""), -1) {
@@ -51,7 +51,7 @@ func TestReadme(t *testing.T) {
 		l.check(up.Wait())
 	}()
 	lines := bufio.NewScanner(stdout)
-	for _, want := range []string{"100 nodes are up", "receipt verified", "Watch it live", "Ctrl-C"} {
+	for _, want := range []string{"25 nodes are up", "receipt verified", "Watch it live", "Ctrl-C"} {
 		l.hear(lines, want)
 	}
 

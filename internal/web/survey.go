@@ -31,10 +31,16 @@ const (
 const (
 	silent  call.Stage = "silent"  // its process runs
 	stopped call.Stage = "stopped" // or does not
+	unasked call.Stage = "unasked" // it serves no API
 )
+
+// stranger is the ID of a node that is not a local network's.
+const stranger = -1
 
 // view is all that the page draws. It is on the nodes' word, but for the forks, whose evidence is checked.
 type view struct {
+	ReadOnly   bool          `json:"read_only"`
+	Notice     string        `json:"notice"` // what the picture lacks
 	MinSeats   int           `json:"min_seats"`
 	SplitSeats int           `json:"split_seats"`
 	Made       time.Time     `json:"made"`     // keys born before this were invented, to give the sections a past
@@ -56,7 +62,7 @@ type sectionView struct {
 }
 
 type nodeView struct {
-	ID         int              `json:"id"` // -1 if it is in a census, but not one of the local network's
+	ID         int              `json:"id"`
 	API        string           `json:"api"`
 	Key        quorum.PublicKey `json:"key"`
 	Address    address.Address  `json:"address"`
@@ -74,20 +80,47 @@ type forkView struct {
 	Culprits   int            `json:"culprits"`
 }
 
+// glance is what a source knows of its network.
+type glance struct {
+	heads   []call.Status // the sections, in the order of their prefixes
+	nodes   []localnet.Node
+	reports checkpoint.Reports
+	made    time.Time
+	notice  string
+}
+
+// source finds a network's sections and nodes. It gets one call at a time.
+type source interface{ glance(context.Context) glance }
+
+// own is the source of a local network, all of whose nodes are known and believed.
+type own struct {
+	local *localnet.Net
+	tree  tree
+}
+
+func (o own) glance(ctx context.Context) glance {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	reports := o.local.Statuses(ctx)
+	o.tree.learn(reports)
+	heads, _ := o.tree.cover(address.Prefix{})
+	return glance{heads: heads, nodes: o.local.Nodes(), reports: reports, made: o.local.Made()}
+}
+
 // survey puts the nodes' reports together.
 type survey struct {
-	local     *localnet.Net
+	source    source
+	network   *chain.Network
 	transport http.RoundTripper
 
 	mu      sync.Mutex
-	tree    tree
 	history *history
 	view    view
 	taken   time.Time
 }
 
-func newSurvey(local *localnet.Net, transport http.RoundTripper) *survey {
-	return &survey{local: local, transport: transport, tree: tree{}, history: newHistory(local.Network)}
+func newSurvey(source source, network *chain.Network, transport http.RoundTripper) *survey {
+	return &survey{source: source, network: network, transport: transport, history: newHistory(network)}
 }
 
 func (s *survey) look(ctx context.Context, _ struct{}) (view, error) {
@@ -96,14 +129,11 @@ func (s *survey) look(ctx context.Context, _ struct{}) (view, error) {
 	if time.Since(s.taken) < freshFor {
 		return s.view, nil
 	}
-	asking, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	reports := s.local.Statuses(asking)
-	s.tree.learn(reports)
-	heads, _ := s.tree.cover(address.Prefix{})
-	s.view = describe(s.local.Network, heads, s.local.Nodes(), reports)
-	s.fetchHistory(ctx, heads, reports)
-	s.view.Chain, s.view.Made, s.taken = s.history.recent(heads), s.local.Made(), time.Now()
+	g := s.source.glance(ctx)
+	s.view = describe(s.network, g.heads, g.nodes, g.reports)
+	s.fetchHistory(ctx, g.heads, g.reports)
+	s.view.Chain, s.view.Made, s.view.Notice, s.taken = s.history.recent(g.heads), g.made, g.notice, time.Now()
+	_, s.view.ReadOnly = s.source.(*watch)
 	return s.view, nil
 }
 
@@ -162,8 +192,10 @@ func describe(network *chain.Network, heads []call.Status, nodes []localnet.Node
 		views := make([]nodeView, len(listed))
 		for i, node := range listed {
 			described, ours := unplaced[node.API]
-			if !ours {
-				described = nodeView{ID: -1, API: node.API, Stage: silent}
+			if node.API == "" {
+				described = nodeView{ID: stranger, API: node.Endpoint, Stage: unasked}
+			} else if !ours {
+				described = nodeView{ID: stranger, API: node.API, Stage: silent}
 			}
 			described.Key, described.Address = node.Key, node.Address
 			views[i] = described

@@ -1,5 +1,5 @@
-// Package web serves the map: a page that shows a local network as its nodes
-// report it, and on which one can send messages and add or stop nodes.
+// Package web serves the map: a page that shows a network as its nodes report it.
+// On that of a local network one can also send messages, and add or stop nodes.
 //
 // The page, under page/, is plain files with no build step. It does the asking,
 // so a map that nobody is looking at costs the nodes nothing.
@@ -17,8 +17,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/api"
+	"github.com/lanternet/lanternet/internal/daemon/inward"
 	"github.com/lanternet/lanternet/internal/localnet"
 )
 
@@ -40,38 +43,51 @@ type Map struct {
 
 	server    *http.Server
 	transport *api.Transport
-	post      *post
+	post      *post // nil if the map is read-only
 }
 
-// Serve starts a map on loopback. Like the nodes' own ports, it is open to every user of the machine.
+// Serve starts the map of a local network on loopback. Like the nodes' own ports, it is open to every user of the machine.
 func Serve(local *localnet.Net) (*Map, error) {
-	listener, err := net.Listen("tcp", usualAddress)
-	if err != nil {
-		listener, err = net.Listen("tcp", "127.0.0.1:0")
-	}
-	if err != nil {
-		return nil, err
-	}
-	m := &Map{URL: "http://" + listener.Addr().String(), transport: api.NewTransport()}
-	m.post = &post{local: local, transport: client.NewTransport()}
-	files, _ := fs.Sub(page, "page") // the name is valid
+	m := &Map{transport: api.NewTransport(), post: &post{local: local, transport: client.NewTransport()}}
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(files))
-	// Even looking is a POST, since only those are refused to other sites.
-	mux.Handle("POST /look", action(newSurvey(local, m.transport).look))
 	mux.Handle("POST /send", action(m.post.send))
 	mux.Handle("POST /add", action(func(context.Context, struct{}) (localnet.Node, error) { return local.Add() }))
 	mux.Handle("POST /leave", eachNode(local.Remove))
 	mux.Handle("POST /kill", eachNode(func(_ context.Context, id int) error { return local.Kill(id) }))
 	mux.Handle("POST /restart", eachNode(func(_ context.Context, id int) error { return local.Restart(id) }))
+	return m, m.start(mux, newSurvey(own{local, tree{}}, local.Network, m.transport))
+}
+
+// Watch starts a read-only map of the sections under a prefix, in any network. The caller closes c after the map.
+func Watch(c *client.Client, network *chain.Network, scope address.Prefix) (*Map, error) {
+	m := &Map{transport: api.NewTransportDialing(inward.Refusing(network).DialContext)}
+	return m, m.start(http.NewServeMux(), newSurvey(newWatch(c.Census, network, m.transport, scope), network, m.transport))
+}
+
+func (m *Map) start(mux *http.ServeMux, s *survey) error {
+	listener, err := net.Listen("tcp", usualAddress)
+	if err != nil {
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	if err != nil {
+		return err
+	}
+	files, _ := fs.Sub(page, "page") // the name is valid
+	mux.Handle("GET /", http.FileServerFS(files))
+	// Even looking is a POST, since only those are refused to other sites.
+	mux.Handle("POST /look", action(s.look))
+	m.URL = "http://" + listener.Addr().String()
 	m.server = &http.Server{Handler: guard(mux), ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = m.server.Serve(listener) }() // it ends only by Close
-	return m, nil
+	return nil
 }
 
 // Close stops the server, and the clients that it has started.
 func (m *Map) Close() error {
 	defer m.transport.CloseIdleConnections()
+	if m.post == nil {
+		return m.server.Close()
+	}
 	defer m.post.transport.CloseIdleConnections()
 	return errors.Join(m.server.Close(), m.post.close())
 }

@@ -40,4 +40,6 @@ export const bits = (prefix) => prefix.replace("*", "");
 
 export const nodesOf = (section) => [...section.members, ...section.reserves];
 export const allNodes = (view) => [...view.sections.flatMap(nodesOf), ...view.outside];
+/** A local network numbers its nodes. Any other is known by its key. */
+export const nameOf = ({ id, key }) => `Node ${id < 0 ? key.slice(0, 8) : id}`;
 export const isDown = (node) => node.stage === "stopped" || node.stage === "silent";

@@ -71,6 +71,8 @@ async function look() {
   $("offline").hidden = seen !== undefined;
   if (!seen) return;
   view = seen;
+  document.body.classList.toggle("read-only", view.read_only);
+  Object.assign($("notice"), { hidden: !view.notice, textContent: view.notice });
   draw();
   pursue();
 }
@@ -84,7 +86,7 @@ async function send(from, to) {
 }
 
 function sendAnywhere() {
-  if (!view?.sections.length || !$("traffic").checked || document.hidden || !$("offline").hidden || sending >= maxSending) return;
+  if (!view?.sections.length || view.read_only || !$("traffic").checked || document.hidden || !$("offline").hidden || sending >= maxSending) return;
   const pick = (sections) => sections[Math.floor(Math.random() * sections.length)];
   const from = pick(view.sections);
   const to = pick(view.sections.filter((section) => section !== from)) ?? from;

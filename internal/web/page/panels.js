@@ -1,6 +1,6 @@
 // The figures and words around the pictures.
 
-import { $, allNodes, bits, bold, code, html, isDown, nodesOf, plural, svg } from "./dom.js";
+import { $, allNodes, bits, bold, code, html, isDown, nameOf, nodesOf, plural, svg } from "./dom.js";
 
 /** The width of the latency chart, in messages. */
 const remembered = 60;
@@ -47,7 +47,7 @@ export function drawSection(view, section) {
 
 /** Lists a section's nodes, since their lights are too small for a finger. */
 export function drawPicker(section, chosen) {
-  const options = [new Option("Choose a node", ""), ...nodesOf(section).toSorted((a, b) => a.id - b.id).map(({ id, api }) => new Option(`Node ${id}`, api))];
+  const options = [new Option("Choose a node", ""), ...nodesOf(section).toSorted((a, b) => a.id - b.id).map((node) => new Option(nameOf(node), node.api))];
   const values = (list) => String([...list].map(({ value }) => value));
   if (values($("pick").options) !== values(options)) $("pick").replaceChildren(...options);
   const value = options.some(({ value }) => value === chosen) ? chosen : "";
@@ -56,9 +56,9 @@ export function drawPicker(section, chosen) {
 
 export function drawNode(node) {
   $("node-actions").hidden = !node;
-  if (!node) return $("node").replaceChildren("Click a lantern to see its section, or a light to stop its node.");
+  if (!node) return $("node").replaceChildren("Click a lantern to see its section, or a light to see its node.");
   const state = isDown(node) ? `is ${node.stage}` : `(${node.stage}) holds ${plural(node.held, "message")} without a receipt`;
-  $("node").replaceChildren(bold(`Node ${node.id}`), ` at ${node.api} ${state}.`);
+  $("node").replaceChildren(bold(nameOf(node)), ` at ${node.api} ${state}.`);
   $("kill").disabled = $("leave").disabled = node.stage === "stopped";
   $("restart").disabled = node.stage !== "stopped";
 }

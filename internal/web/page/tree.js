@@ -1,6 +1,6 @@
 // The prefix tree. Each section hangs from it as a lantern, whose lights are its nodes.
 
-import { $, bits, isDown, moveTo, plural, reconcile, set, svg } from "./dom.js";
+import { $, bits, isDown, moveTo, nameOf, plural, reconcile, set, svg } from "./dom.js";
 
 /** Reserves make further rings around the members, with this many to a ring. */
 const ring = 30;
@@ -159,7 +159,7 @@ function drawDot(element, { node, role, x, y, r }, chosen, before) {
   const look = isDown(node) ? "down" : ["member", "reserve", "sealed"].includes(node.stage) ? role : "moving";
   set(element, { r, class: `dot glides ${look}${chosen ? " chosen" : ""}` });
   moveTo(element, { x, y });
-  element.firstChild.textContent = `Node ${node.id}: ${node.stage}`;
+  element.firstChild.textContent = `${nameOf(node)}: ${node.stage}`;
   // A light flares when its node records mail, whoever sent it.
   if (before && node.recorded > before.node.recorded && !calm.matches) element.animate({ color: "#fffbe8", offset: 0.2 }, 900);
 }
