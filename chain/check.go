@@ -58,7 +58,7 @@ func (pc *proofChecker) check(now time.Time, proof *Proof, start *address.Addres
 		return nil, fmt.Errorf("links: %w", invalid(err))
 	}
 	if checkpoint := proof.Checkpoint; checkpoint != nil && pc.needs(p, checkpoint.For) && !checkpoint.Stale(pc.network, now) {
-		if err := checkpoint.Check(pc.network, now); err != nil {
+		if err := pc.trails.checkCheckpoint(now, checkpoint); err != nil {
 			return nil, err
 		}
 		p.confirmed = append(p.confirmed, checkpoint.For)

@@ -21,6 +21,14 @@ func (n *Network) CheckCheckpoint(now time.Time, p Checkpoint) (Checked[Checkpoi
 	return Checked[Checkpoint]{p}, nil
 }
 
+// SoundCheckpoint is CheckCheckpoint, but does not verify again the signatures that v has lately verified.
+func (v *Verifier) SoundCheckpoint(now time.Time, p *Checkpoint) (Checked[Checkpoint], error) {
+	if err := v.trails.checkCheckpoint(now, p); err != nil {
+		return Checked[Checkpoint]{}, err
+	}
+	return Checked[Checkpoint]{*p}, nil
+}
+
 // CheckVouch checks a vouch, and that its signer counts.
 func (v *Verifier) CheckVouch(now time.Time, vouch Vouch) (Checked[Vouch], error) {
 	if _, err := v.Key(now, vouch.By.Ref(v.network)); err != nil {

@@ -86,9 +86,9 @@ func (n *Network) Sufficient(now time.Time, inclusions []Inclusion) []Inclusion 
 	return nil
 }
 
-// word returns just enough of some inclusions for the anchors' word on a key, with their signatures checked.
+// CheckIncluded returns just enough of some inclusions for the anchors' word on a key, with their signatures checked.
 // Too few are no fault of an honest prover, whose clock or revision may differ.
-func (v *Verifier) word(now time.Time, key Ref, inclusions []Inclusion) ([]Inclusion, error) {
+func (v *Verifier) CheckIncluded(now time.Time, key Ref, inclusions []Inclusion) ([]Inclusion, error) {
 	word := v.network.Sufficient(now, inclusions)
 	if word == nil {
 		return nil, v.missing(now, key, true)
@@ -97,22 +97,4 @@ func (v *Verifier) word(now time.Time, key Ref, inclusions []Inclusion) ([]Inclu
 		return nil, fmt.Errorf("%w: a false root for key %v", ErrInvalid, key)
 	}
 	return word, nil
-}
-
-// ConfirmIncluded takes the anchors' word for a candidate key in place of a trail, as Add takes a checkpoint, and
-// returns the keys that became heads. The links must have come first, since a root expires and is not kept.
-func (v *Verifier) ConfirmIncluded(now time.Time, key Ref, inclusions []Inclusion) ([]Trusted, error) {
-	if v.archive.accepted(key.ID) {
-		return nil, nil
-	}
-	candidate, held := v.pool.keys[key.ID]
-	if !held || candidate.Ref != key || !candidate.Live(v.network, now) {
-		return nil, v.missing(now, key, true)
-	}
-	if _, err := v.word(now, key, inclusions); err != nil {
-		return nil, err
-	}
-	u := v.newUpdate()
-	u.acceptBranch(candidate)
-	return u.conclude(now)
 }

@@ -101,7 +101,7 @@ func (v *Verifier) checkLeap(now time.Time, key Trusted, leap *Leap, trail []Vou
 	if !lands {
 		return nil, v.missing(now, key.Ref, true)
 	}
-	word, err := v.word(now, key.Ref, leap.Inclusions)
+	word, err := v.CheckIncluded(now, key.Ref, leap.Inclusions)
 	if err != nil {
 		return nil, err
 	}

@@ -89,8 +89,10 @@ func TestNoSpliceOfOldKeysTrailsAndOneAnchorMisleadsAVerifier(t *testing.T) {
 				leap.Inclusions = append(leap.Inclusions, s.inclusion(t, key.Ref))
 			}
 			leapt, _ := s.v.Leap(s.b.Now, leap, s.b.Trail(home, key.Ref))
-			walked, _ := s.v.ConfirmIncluded(s.b.Now, key.Ref, leap.Inclusions)
-			for _, head := range slices.Concat(leapt, walked) {
+			if _, err := s.v.CheckIncluded(s.b.Now, key.Ref, leap.Inclusions); err == nil && !s.genuine[key.Origins[0]] {
+				t.Fatalf("it has taken the anchors' word for the false key %v", key.Ref)
+			}
+			for _, head := range leapt {
 				if taken++; !s.genuine[head.Origins[0]] {
 					t.Fatalf("it has taken the false key %v", head.Ref)
 				}

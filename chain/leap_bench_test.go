@@ -100,11 +100,9 @@ func BenchmarkNextLink(b *testing.B) {
 		proof := &chain.Proof{Links: links.Links, Trail: l.trail}
 		l.repeat(b, len(wire.Encode(proof)), func(v *chain.Verifier) ([]chain.Trusted, error) { return v.Add(l.builder.Now, proof) })
 	})
-	b.Run("signed roots", func(b *testing.B) {
-		l.repeat(b, len(wire.Encode(&links))+2*len(wire.Encode(&l.inclusions[0])), func(v *chain.Verifier) ([]chain.Trusted, error) {
-			_, _ = v.Add(l.builder.Now, &links) // which leaves the key unproved
-			return v.ConfirmIncluded(l.builder.Now, l.key.Ref, l.inclusions)
-		})
+	b.Run("checkpoint", func(b *testing.B) {
+		proof := &chain.Proof{Links: links.Links, Checkpoint: l.builder.Checkpoint(l.key.Ref)}
+		l.repeat(b, len(wire.Encode(proof)), func(v *chain.Verifier) ([]chain.Trusted, error) { return v.Add(l.builder.Now, proof) })
 	})
 }
 

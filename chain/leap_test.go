@@ -237,31 +237,21 @@ func TestABranchFromTheLinksThatALeapSkipsIsLeftToItsSection(t *testing.T) {
 	}
 }
 
-func TestSignedRootsReplaceTheTrailsOfAWalk(t *testing.T) {
+func TestSignedRootsShowThatAKeyIsRecent(t *testing.T) {
 	a := newAbsence(newBuilder(), 10)
-	earlier, earlierWord := a.key, a.b.Inclusions(a.b.Prover(), a.key.Ref)
-	a.key = a.b.Renew(a.key)
 	word, now := a.b.Inclusions(a.b.Prover(), a.key.Ref), a.b.Now
-	confirm := func(at time.Time, key chain.Trusted, word []chain.Inclusion, want string) {
+	check := func(at time.Time, key chain.Trusted, word []chain.Inclusion, want string) {
 		t.Helper()
-		if _, err := a.v.ConfirmIncluded(at, key.Ref, word); verdict(err) != want {
-			t.Fatalf("%s (%v), want %s", verdict(err), err, want)
+		if _, err := a.v.CheckIncluded(at, key.Ref, word); verdict(err) != want {
+			t.Errorf("%s (%v), want %s", verdict(err), err, want)
 		}
 	}
-	confirm(now, a.key, word, "needs links")
-	proof, _ := a.b.Prover().Prove(a.key.Ref, a.v.Known(a.key.Prefix))
-	add(t, a.v, now, proof, "needs a trail")
-	fake, branch := a.fake(20)
-	add(t, a.v, now, chain.Proof{Links: branch}, "fork")
-	confirm(now, fake, word, "invalid")
-	confirm(now, a.key, word[:1], "needs links")
-	confirm(now.Add(a.b.Network.Params.Skew+chain.RootLifetime), a.key, word, "needs links")
+	fake, _ := a.fake(20)
+	check(now, fake, word, "invalid")
+	check(now, a.key, word[:1], "needs links")
+	check(now.Add(a.b.Network.Params.Skew+chain.RootLifetime), a.key, word, "needs links")
+	check(now, a.key, word, "accepted")
 	a.stays(t)
-
-	confirm(now, a.key, word, "fork") // which it reports, and takes the real branch
-	confirm(now, earlier, earlierWord, "accepted")
-	confirm(now, fake, a.forger.Inclusions(a.forger.Prover(), fake.Ref), "confirmed fork")
-	same(t, a.v.Heads(a.key.Prefix), a.key)
 }
 
 // anchor returns a verifier that tracks pasts from the current keys on.

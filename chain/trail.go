@@ -31,7 +31,8 @@ type trailChecker struct {
 	keyring  *keyring
 	branches branches
 
-	goodVouches map[quorum.Hash]bool // by the hash of their whole encoding
+	goodVouches    map[quorum.Hash]bool // by the hash of their whole encoding
+	goodCheckpoint quorum.Hash          // the last one, likewise
 }
 
 func (t *trailChecker) reset() { t.goodVouches = nil }
@@ -111,6 +112,19 @@ func (t *trailChecker) checkVouches(trail []Vouch) error {
 		}
 		t.goodVouches[sum] = true
 	}
+	return nil
+}
+
+// checkCheckpoint is Checkpoint.Check. A node checks a checkpoint to accept its key, and again to keep it.
+func (t *trailChecker) checkCheckpoint(now time.Time, p *Checkpoint) error {
+	sum := quorum.Hash(wire.Sum(nil, p))
+	if sum == t.goodCheckpoint && !p.Stale(t.network, now) {
+		return nil
+	}
+	if err := p.Check(t.network, now); err != nil {
+		return err
+	}
+	t.goodCheckpoint = sum
 	return nil
 }
 

@@ -46,7 +46,7 @@ func (v *Verifier) showsFork(link Link) bool {
 
 // confirmsNews reports whether a proof's checkpoint or trail is good, and is for a key that v has not accepted.
 func (v *Verifier) confirmsNews(now time.Time, proof *Proof) bool {
-	if c := proof.Checkpoint; c != nil && !v.archive.accepted(c.For.ID) && c.Check(v.network, now) == nil {
+	if c := proof.Checkpoint; c != nil && !v.archive.accepted(c.For.ID) && v.trails.checkCheckpoint(now, c) == nil {
 		return true
 	}
 	return len(proof.Trail) > 0 && !v.archive.accepted(proof.Trail[0].For.ID) && v.CheckTrail(now, proof.Trail[0].For, proof.Trail) == nil

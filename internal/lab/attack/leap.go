@@ -51,6 +51,22 @@ func (f *forker) falseRoots(key chain.Ref, past []quorum.Hash) (inclusions []cha
 	return inclusions
 }
 
+// falseWord returns a checkpoint that the forker has signed in the anchors' seats. With it go false roots, or for every
+// other generation the roots that include the real key.
+func (f *forker) falseWord(key chain.Ref) *peer.Word {
+	f.count("false words with mail")
+	word := &peer.Word{Checkpoint: chain.Checkpoint{For: key, Under: f.net.LatestID()}, Inclusions: f.word}
+	certificate := &word.Checkpoint.Certificate
+	for seat := range f.net.Latest().Threshold {
+		certificate.Signers = certificate.Signers.With(seat)
+		certificate.Signatures = append(certificate.Signatures, f.net.Sign(f.secret, chain.CheckpointDigest(f.net, key)))
+	}
+	if len(f.word) == 0 || key.Generation%2 == 0 {
+		word.Inclusions = f.falseRoots(key, nil)
+	}
+	return word
+}
+
 // leap answers with a leap from the asker's key, in which one part is false.
 func (f *forker) leap(ask *peer.Ask) (peer.Tell, bool) {
 	start, ok := f.startOf(ask.Address, ask.Known)

@@ -23,9 +23,10 @@ type mint interface {
 	prove(place address.Address, known chain.Known) (tell peer.Tell, ok bool)
 }
 
-// leaper is a mint that also forges leaps.
+// leaper is a mint that also forges leaps, and the anchors' word.
 type leaper interface {
 	leap(ask *peer.Ask) (tell peer.Tell, ok bool)
+	falseWord(key chain.Ref) *peer.Word
 }
 
 // peddler takes a mint's work to every door at which a signature is asked for:
@@ -132,7 +133,7 @@ func (p *peddler) intercept(from quorum.PublicKey, packet *peer.Packet) bool {
 		}
 		receipt, proof := p.receipt(claim)
 		p.send("receipts to sources", m.From, &peer.Greeting{Token: m.Token},
-			&peer.Receipt{Token: m.Token, Attestation: *receipt, Busy: true, Links: proof.Links})
+			&peer.Receipt{Token: m.Token, Attestation: *receipt, Busy: true, Links: proof.Links, Word: p.wordFor(receipt.Key)})
 	case *peer.Ask:
 		tell, ok := p.mislead(m)
 		if !ok {
@@ -211,9 +212,20 @@ func (p *peddler) tick() {
 		parcel := &peer.Parcel{From: p.self, Token: p.random.Uint64(), Stream: update.Stream, Number: position.Number, Messages: update.Messages}
 		parcel.Signed = peer.SignContact(p.net, p.secret, p.self.Endpoint, p.now)
 		packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(parcel)}, To: to, Salt: p.random.Uint64()}
-		p.parcels.add(&peer.Certified{Token: parcel.Token, Attestation: *update.Attestation, Messages: update.Messages, Links: proof.Links})
+		p.parcels.add(&peer.Certified{
+			Token: parcel.Token, Attestation: *update.Attestation, Messages: update.Messages,
+			Links: proof.Links, Word: p.wordFor(update.Attestation.Key),
+		})
 		p.send("parcels", pick(p.agent, nodes).Contact, packet)
 	}
+}
+
+// wordFor returns what the mint passes off as the anchors' word for a key, if anything.
+func (p *peddler) wordFor(key chain.Ref) *peer.Word {
+	if forger, can := p.mint.(leaper); can {
+		return forger.falseWord(key)
+	}
+	return nil
 }
 
 // propose asks the attacker's section to sign for something false.

@@ -15,6 +15,10 @@ func leapBugs() []mutant {
 		"!inclusion.Includes(in.env.Net, in.key)", "false",
 		inPackage("protocol/core", "TestLeap/AFellowCannotPlantARoot"), "it passes on a false root",
 	}, {
+		"leaps: an undated checkpoint will do with mail", "internal/protocol/trust/push.go",
+		"t.atlas.Included(key, word.Inclusions) && ", "",
+		inPackage("protocol/core", "TestAnchorsWord/DoesNotCount"), "it has taken the key: true",
+	}, {
 		"leaps: skipped links hide a fork", "internal/protocol/atlas/leap.go",
 		"len(branch) > 0 {", "false {",
 		inPackage("protocol/core", "BeforeAndAfterALeap"), "has no evidence of the fork",

@@ -59,6 +59,7 @@ type Atlas struct {
 
 	seat
 	evidence
+	*anchorsWord
 
 	changed bool
 	listed  bool
@@ -86,7 +87,8 @@ func Open(e *env.Env) (*Atlas, error) {
 	a := &Atlas{Verifier: verifier, Table: table.Open(e.Net, e.Store, verifier), env: e, forks: verifier.CountForks()}
 	e.Counters.Rivals, a.refused = uint64(len(verifier.Rivals())), verifier.RivalRevisions()
 	a.censuses = map[quorum.Hash]*chain.Census{e.Net.Genesis().Census: e.Net.GenesisCensus()}
-	a.evidence.open(e.Store)
+	a.evidence = evidence{vouches: map[quorum.Hash]*chain.Vouch{}, checked: map[quorum.Hash]bool{}}
+	a.anchorsWord = openWord(a)
 	a.Leaps = &Leaps{atlas: a, env: e}
 	return a, nil
 }
@@ -106,6 +108,11 @@ func (a *Atlas) Own() *Section { return &a.own }
 
 // Neighbours returns the sections whose prefixes differ from the node's own in one bit.
 func (a *Atlas) Neighbours() []Section { return a.neighbours }
+
+// InReach reports whether the node takes the links of some section under a prefix on their certificates alone.
+func (a *Atlas) InReach(p address.Prefix) bool {
+	return slices.ContainsFunc(a.Followed(), func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) })
+}
 
 // Settled reports whether the node is a member or reserve of its section.
 func (a *Atlas) Settled() bool {

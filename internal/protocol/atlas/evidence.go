@@ -11,29 +11,15 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-const (
-	// maxChecked bounds the certificates remembered as good. One covers a batch
-	// of claims, which arrive close together.
-	maxChecked = 2048
-	// maxCheckpoints covers a node's own section and its neighbours.
-	maxCheckpoints = 64
-)
+// maxChecked bounds the certificates remembered as good. One covers a batch
+// of claims, which arrive close together.
+const maxChecked = 2048
 
 // evidence is what lets a node convince others of the keys that it trusts.
 // It comes in only as chain.Checked, since whoever is handed a bad proof blames this node.
 type evidence struct {
-	vouches     map[quorum.Hash]*chain.Vouch // by this node's section, by the key vouched for
-	checkpoints []chain.Checkpoint           // oldest first
-	checked     map[quorum.Hash]bool
-}
-
-var checkpointsKey = kv.Key(kv.Self, []byte("checkpoints"))
-
-func (v *evidence) codeCheckpoints(c *wire.Coder) { wire.List(c, &v.checkpoints, maxCheckpoints) }
-
-func (v *evidence) open(store kv.Store) {
-	v.vouches, v.checked = map[quorum.Hash]*chain.Vouch{}, map[quorum.Hash]bool{}
-	kv.Load(store, checkpointsKey, wire.Func(v.codeCheckpoints))
+	vouches map[quorum.Hash]*chain.Vouch // by this node's section, by the key vouched for
+	checked map[quorum.Hash]bool
 }
 
 // Attested gives the verdict on an attestation whose key must count now.
@@ -153,28 +139,6 @@ func (a *Atlas) KeepVouch(checked chain.Checked[chain.Vouch]) {
 	a.vouches[vouch.For.ID], a.changed = vouch, true
 }
 
-// KeepCheckpoint keeps a checkpoint, to pass it on.
-func (a *Atlas) KeepCheckpoint(checked chain.Checked[chain.Checkpoint]) {
-	checkpoint := checked.Get()
-	a.checkpoints = slices.DeleteFunc(a.checkpoints, func(old chain.Checkpoint) bool {
-		return checkpoint.For.Prefix.Covers(old.For.Prefix) && old.For.Generation <= checkpoint.For.Generation
-	})
-	a.checkpoints = append(a.checkpoints[max(0, len(a.checkpoints)+1-maxCheckpoints):], checkpoint)
-	a.env.Store.Put(checkpointsKey, wire.Encode(wire.Func(a.codeCheckpoints)))
-}
-
-// Checkpoint returns the newest checkpoint that counts for a key or one of its ancestors.
-func (a *Atlas) Checkpoint(key chain.Ref) *chain.Checkpoint {
-	var newest *chain.Checkpoint
-	for _, checkpoint := range a.checkpoints {
-		if checkpoint.For.Prefix.Overlaps(key.Prefix) && checkpoint.For.Generation <= key.Generation && !checkpoint.Stale(a.env.Net, a.env.Now) &&
-			(newest == nil || checkpoint.For.Generation > newest.For.Generation) {
-			newest = &checkpoint
-		}
-	}
-	return newest
-}
-
 func warrantKey(p address.Prefix) []byte { return kv.Key(kv.Warrants, wire.Encode(&p)) }
 
 // keepWarrant keeps what confirmed new heads. A member that alone has
@@ -186,7 +150,7 @@ func (a *Atlas) keepWarrant(heads []chain.Trusted, proof *chain.Proof) {
 	if proof.Checkpoint == nil || len(heads) == 0 {
 		return
 	}
-	if checkpoint, err := a.env.Net.CheckCheckpoint(a.env.Now, *proof.Checkpoint); err == nil {
+	if checkpoint, err := a.SoundCheckpoint(a.env.Now, proof.Checkpoint); err == nil {
 		a.KeepCheckpoint(checkpoint)
 	}
 }
@@ -268,23 +232,15 @@ func (a *Atlas) Proof(head chain.Ref, known chain.Known) (proof chain.Proof, who
 	if !ok {
 		return proof, false
 	}
-	trail, ok := a.Trail(head)
-	checkpoint := a.instead(ok, head)
+	var trail chain.Checked[[]chain.Vouch]
+	checkpoint := a.instead(head)
+	if checkpoint == nil {
+		trail, ok = a.Trail(head)
+	}
 	if LastPage(&proof) {
 		proof.Trail, proof.Checkpoint = trail.Get(), checkpoint
 	}
-	return proof, ok || checkpoint != nil
-}
-
-// instead returns the checkpoint for a head to which the node has no trail, if it holds one.
-func (a *Atlas) instead(trailed bool, head chain.Ref) *chain.Checkpoint {
-	if trailed {
-		return nil
-	}
-	if checkpoint := a.Checkpoint(head); checkpoint != nil && checkpoint.For == head {
-		return checkpoint
-	}
-	return nil
+	return proof, ok
 }
 
 // Brief is Proof for a peer in the section, with the trail that convinced this node.
@@ -294,8 +250,14 @@ func (a *Atlas) Brief(head chain.Ref, known chain.Known) (proof chain.Proof) {
 	}
 	proof, ok := a.Prove(head, known)
 	if ok && LastPage(&proof) {
-		proof.Trail = a.Warrant(head)
-		proof.Checkpoint = a.instead(proof.Trail != nil, head)
+		a.confirmBriefly(&proof, head)
 	}
 	return proof
+}
+
+// confirmBriefly adds what will convince a peer in the section of a head.
+func (a *Atlas) confirmBriefly(proof *chain.Proof, head chain.Ref) {
+	if proof.Checkpoint = a.CheckpointFor(head); proof.Checkpoint == nil {
+		proof.Trail = a.Warrant(head)
+	}
 }

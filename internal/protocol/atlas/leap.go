@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	// maxLeaps bounds the leaps and inclusions that are kept for the other members, to about 2 MB. It covers those
+	// maxLeaps bounds the leaps that are kept for the other members, to about 2 MB. It covers those
 	// that a node fetches at once.
 	maxLeaps = 256
 	// maxSkipped bounds the branches that wait to be shown to their sections.
@@ -25,13 +24,13 @@ type Skipped struct {
 	Links   []chain.Link
 }
 
-// Leaps takes keys on the anchors' word, and keeps that word in memory for the other members.
+// Leaps takes leaps, and keeps them in memory for the other members.
 type Leaps struct {
 	atlas *Atlas
 	env   *env.Env
-	// leaps are by their keys. One without starts has only the anchors' word, for a key that was walked to.
-	leaps   map[quorum.Hash]*chain.Leap
-	skipped []Skipped // see NewSkipped
+
+	leaps   map[quorum.Hash]*chain.Leap // by their keys
+	skipped []Skipped                   // see NewSkipped
 }
 
 // Wanted reports whether the node would take a leap to a key under a prefix. An anchor checks every link, and
@@ -68,39 +67,6 @@ func (l *Leaps) Take(leap *chain.Leap, trail []chain.Vouch) (news bool) {
 		l.NoteSkipped(key.Prefix.First(), branch)
 	}
 	return true
-}
-
-// TakeInclusions takes the anchors' word for a key whose links have come, and reports whether it made that key
-// trusted. An anchor takes none, since its own word must rest on a trail.
-func (l *Leaps) TakeInclusions(key chain.Ref, inclusions []chain.Inclusion) (news bool) {
-	for i := range inclusions {
-		l.env.Counters.ProofBytes += uint64(len(wire.Encode(&inclusions[i])))
-	}
-	if !l.MayInclude(key.Prefix) {
-		return false
-	}
-	heads, err := l.atlas.ConfirmIncluded(l.env.Now, key, inclusions)
-	l.atlas.judged("inclusions", err)
-	if len(heads) == 0 || !l.atlas.Counts(key) {
-		return false
-	}
-	l.keep(key, &chain.Leap{Inclusions: inclusions}, nil)
-	return true
-}
-
-// MayInclude reports whether the node would take the anchors' word in place of a trail to a key under a prefix. It
-// has a way of its own to each section that it follows.
-func (l *Leaps) MayInclude(p address.Prefix) bool {
-	overlaps := func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) }
-	return !l.atlas.Anchor() && !slices.ContainsFunc(l.atlas.followed, overlaps)
-}
-
-// PassInclusions returns the anchors' word on which the node has taken a key, if that still counts.
-func (l *Leaps) PassInclusions(key chain.Ref) []chain.Inclusion {
-	if leap, taken := l.leaps[key.ID]; taken {
-		return l.env.Net.Sufficient(l.env.Now, leap.Inclusions)
-	}
-	return nil
 }
 
 // keep keeps the part of a leap that the node has checked.

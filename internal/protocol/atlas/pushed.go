@@ -9,7 +9,7 @@ import (
 )
 
 // Each end of a message names the key that it holds of the other. The certificate and the receipt then bring the links since.
-// Former members may have signed them, so the receiver asks for a trail before it takes them.
+// Former members may have signed those, so the anchors' word comes too. Without that the receiver asks for a trail.
 
 // MaxPushed is the most links that ride along with mail. A longer chain is
 // fetched, because many messages may be under way and each would bring a copy.
@@ -18,13 +18,19 @@ const MaxPushed = 8
 // maxPassedOn links are remembered, since several messages may bring one before its trail comes.
 const maxPassedOn = 4 * MaxPushed
 
+// IsDistant reports whether the section at an address is neither the node's own nor a neighbour.
+func (a *Atlas) IsDistant(far address.Address) bool {
+	section := a.Head(far).Prefix
+	return !section.Overlaps(a.own.Prefix) && !section.Neighbours(a.own.Prefix)
+}
+
 // LinksSince returns the few links from one key of the node's section to a later one, for the section
 // at a far address. It returns none for a section that follows this one, and so has them sooner.
 func (a *Atlas) LinksSince(far address.Address, theirs, ours chain.Ref) []chain.Link {
 	if theirs.Generation >= ours.Generation || ours.Generation-theirs.Generation > MaxPushed {
 		return nil
 	}
-	if section := a.Head(far).Prefix; section.Overlaps(a.own.Prefix) || section.Neighbours(a.own.Prefix) {
+	if !a.IsDistant(far) {
 		return nil
 	}
 	// After a merge this fails, since nothing says what the far section holds of the other side.
@@ -66,8 +72,9 @@ func (a *Atlas) News(key chain.Ref, arrived []chain.Link) *chain.Proof {
 	if len(links) == 0 {
 		return nil
 	}
-	trail := a.Warrant(key)
-	return &chain.Proof{Links: links, Trail: trail, Checkpoint: a.instead(trail != nil, key)}
+	news := &chain.Proof{Links: links}
+	a.confirmBriefly(news, key)
+	return news
 }
 
 // memberSince reports whether the node has had its seat since some time. Only members are handed

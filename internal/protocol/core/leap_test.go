@@ -202,7 +202,9 @@ func TestTheAnchorsWordSparesTheTrailsThatRenewTheTable(t *testing.T) {
 			}
 		}
 		if (direct || tell != nil) && among(across, to) && tell.Key.Prefix.Contains(w.nodes[0].Address) {
-			word, trails = word+min(len(tell.Inclusions), 1), trails+min(len(tell.Proof.Trail), 1)
+			if trails += min(len(tell.Proof.Trail), 1); tell.Proof.Checkpoint != nil {
+				word++
+			}
 		}
 		return true
 	}
@@ -212,7 +214,7 @@ func TestTheAnchorsWordSparesTheTrailsThatRenewTheTable(t *testing.T) {
 		return entry.Generation > founded.Generation
 	}
 	for salt := uint64(1); !renewed(across[0]); salt++ {
-		ask := &peer.Ask{Address: w.nodes[0].Address, Known: chain.Known{Scope: founded.Prefix}, Inclusions: true}
+		ask := &peer.Ask{Address: w.nodes[0].Address, Known: chain.Known{Scope: founded.Prefix}, Word: true}
 		for _, n := range w.nodes[:seats] {
 			w.send(asker.Key, n.Key, &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(ask)}, To: ask.Address, Salt: salt, Hops: 1})
 		}

@@ -15,7 +15,9 @@ func TestAStaleSectionWithOneWayBlockedNeedsTheAnchorsAndNoMore(t *testing.T) {
 	t.Parallel()
 	w, stale, far := staleNetwork(t, 12)
 	stop(w.nodes[2*seats : 3*seats])
-	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool { return !is[*peer.AnchorVote](m) }
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		return !is[*peer.AnchorVote](m) && !is[*peer.Included](m)
+	}
 	s := w.writer(0)
 	id := w.call(w.nodes[1], call.Send{Messages: s.write(1, 1)})
 	w.run(time.Minute)

@@ -77,7 +77,7 @@ type Ask struct {
 	Long       bool        // the asker would have several pages at once
 	Brief      bool        // the asker is a fellow member, and will try an abridged trail and a key from the table
 	Leap       bool        // the asker would take a leap in place of the links
-	Inclusions bool        // the asker needs no trail if it gets the anchors' word, since no client waits for the key
+	Word       bool        // the asker would take a checkpoint in place of the trail, if one is at hand
 }
 
 // Code implements the canonical encoding.
@@ -93,7 +93,7 @@ func (m *Ask) Code(c *wire.Coder) {
 	c.Bool(&m.Long)
 	c.Bool(&m.Brief)
 	c.Bool(&m.Leap)
-	c.Bool(&m.Inclusions)
+	c.Bool(&m.Word)
 }
 
 // MaxEarlier makes a Tell no longer than the chain that a verifier can hold unproved, which is six weeks of a section's history.
@@ -106,8 +106,6 @@ type Tell struct {
 	Earlier []chain.Proof // the pages before Proof, if the Ask was Long
 	Proof   chain.Proof
 	Leap    *chain.Leap // to Key, if the asker would take one. Proof then has only the trail.
-	// Inclusions are the anchors' word for Key, in place of Proof's trail.
-	Inclusions []chain.Inclusion
 	// Trails are for a fellow member. They are the two on which the sender took Key, or empty if it did not need two.
 	Trails [2][]chain.Vouch
 	Census *chain.Census
@@ -122,7 +120,6 @@ func (m *Tell) Code(c *wire.Coder) {
 	wire.List(c, &m.Earlier, MaxEarlier)
 	m.Proof.Code(c)
 	wire.Optional(c, &m.Leap)
-	wire.List(c, &m.Inclusions, quorum.MaxSeats)
 	for i := range m.Trails {
 		wire.List(c, &m.Trails[i], chain.MaxDepth)
 	}
@@ -232,24 +229,41 @@ func (m *AskInclusion) Code(c *wire.Coder) { m.For.Code(c) }
 type Included struct {
 	For       chain.Ref
 	Inclusion *chain.Inclusion
+	Signature quorum.Signature // of a checkpoint for the key, if there is an inclusion
 }
 
 // Code implements the canonical encoding.
 func (m *Included) Code(c *wire.Coder) {
 	m.For.Code(c)
 	wire.Optional(c, &m.Inclusion)
+	m.Signature.Code(c)
 }
 
 // Inclusions hands the anchors' answers to the whole section.
 type Inclusions struct {
 	For        chain.Ref
 	Inclusions []chain.Inclusion
+	Checkpoint *chain.Checkpoint
 }
 
 // Code implements the canonical encoding.
 func (m *Inclusions) Code(c *wire.Coder) {
 	m.For.Code(c)
 	wire.List(c, &m.Inclusions, quorum.MaxSeats)
+	wire.Optional(c, &m.Checkpoint)
+}
+
+// Word is the anchors' word for a key whose links come with mail. The inclusions show the receiver that the key is
+// recent. The checkpoint is what the receiver passes on to its peers and clients.
+type Word struct {
+	Checkpoint chain.Checkpoint
+	Inclusions []chain.Inclusion
+}
+
+// Code implements the canonical encoding.
+func (w *Word) Code(c *wire.Coder) {
+	w.Checkpoint.Code(c)
+	wire.List(c, &w.Inclusions, quorum.MaxSeats)
 }
 
 // AnchorVote answers an AskAnchor.

@@ -352,5 +352,8 @@ func (r *Relay) vouched(answer *peer.Answer, last bool, then func()) {
 	then()
 }
 
+// Leads reports whether narrow packets, and so the answers that wait for a vouch, pass through this node.
+func (r *Relay) Leads() bool { return r.leaders.Leads() }
+
 // Changed tells the relay that the atlas has.
 func (r *Relay) Changed() { r.env.Resume(&r.unvouched) }

@@ -69,7 +69,8 @@ func (a *Anchor) AskAnchor(from quorum.PublicKey, m *peer.AskAnchor) {
 	})
 }
 
-// AskInclusion shows a key in the signed root, if this node is an anchor and the key is its live head.
+// AskInclusion shows a key in the signed root and signs a checkpoint for it, if this node is an anchor and the key is
+// its live head.
 func (a *Anchor) AskInclusion(from quorum.PublicKey, key chain.Ref) {
 	if !a.atlas.Anchor() {
 		return
@@ -77,11 +78,21 @@ func (a *Anchor) AskInclusion(from quorum.PublicKey, key chain.Ref) {
 	if _, err := a.atlas.Key(a.env.Now, key); atlas.Missing(err) {
 		a.env.Send(chain.Contact{Key: from}, &peer.Included{For: key})
 	}
-	a.await(key, from, func() {
+	a.fetcher.await(key, a.hintFor(key, from), func() {
 		a.root.include(key, func(inclusion chain.Inclusion) {
-			a.env.Promise(chain.Contact{Key: from}, &peer.Included{For: key, Inclusion: &inclusion})
+			included := &peer.Included{For: key, Inclusion: &inclusion, Signature: a.root.checkpointSignature(key)}
+			a.env.Promise(chain.Contact{Key: from}, included)
 		})
 	})
+}
+
+// hintFor returns whom to ask first for a key that one of its members has named. A member of a distant section has no
+// trail to give.
+func (a *Anchor) hintFor(key chain.Ref, member quorum.PublicKey) quorum.PublicKey {
+	if a.follows(key.Prefix) {
+		return member
+	}
+	return Nobody
 }
 
 // await fetches a key about which a peer has asked, and then runs then.

@@ -14,6 +14,8 @@ import (
 // Over a third of the members announce, and so an honest one.
 type Announcer struct {
 	view
+	inclusions *Inclusions
+
 	key   chain.Ref
 	held  []quorum.PublicKey // the anchors that have the key on their disks
 	ticks int                // since the key was first announced
@@ -30,13 +32,16 @@ func (an *Announcer) tick() {
 	if own.Ref != an.key {
 		an.key, an.held, an.ticks = own.Ref, nil, 0
 	}
-	for _, anchor := range an.env.Net.Latest().Contacts() {
+	for _, anchor := range an.env.Net.Latest().Anchors {
+		if an.inclusions.heldBy(anchor, own.Ref) {
+			continue
+		}
 		seats := func(section atlas.Section) bool { return section.Roster.Has(anchor.Key) }
 		if slices.Contains(an.held, anchor.Key) || seats(*own) || slices.ContainsFunc(an.atlas.Neighbours(), seats) {
 			continue
 		}
 		if Rank(own.Roster, an.env.Self.Key, anchor.Key) == an.ticks%own.Roster.Witnesses() {
-			an.env.Send(anchor, &peer.Announce{Key: an.key})
+			an.env.Send(anchor.Contact, &peer.Announce{Key: an.key})
 		}
 	}
 }

@@ -23,11 +23,39 @@ type Checkpoints struct {
 	checking map[quorum.Hash]*checkpointing
 }
 
+// checkpointDraft is a checkpoint whose signatures are being collected.
+type checkpointDraft struct {
+	checkpoint chain.Checkpoint
+	under      *chain.Terms // the latest revision, when it was asked for
+	tally      *quorum.Tally
+}
+
+func newCheckpointDraft(n *chain.Network, key chain.Ref) *checkpointDraft {
+	under := n.Latest()
+	return &checkpointDraft{
+		checkpoint: chain.Checkpoint{For: key, Under: n.LatestID()},
+		under:      under, tally: n.NewTally(under.Signers(), chain.CheckpointDigest(n, key)),
+	}
+}
+
+// add counts the signature that a node has sent, and returns the checkpoint once it is whole.
+func (d *checkpointDraft) add(from quorum.PublicKey, signature quorum.Signature) *chain.Checkpoint {
+	if anchor, listed := d.under.AnchorAt(from); listed {
+		d.tally.Add(anchor.Signer, signature)
+	}
+	certificate, whole := d.tally.Certificate(d.under.Threshold)
+	if !whole {
+		return nil
+	}
+	checkpoint := d.checkpoint
+	checkpoint.Certificate = certificate
+	return &checkpoint
+}
+
 // checkpointing is a checkpoint that has been asked of the anchors.
 type checkpointing struct {
 	ask    *peer.AskAnchor
-	under  *chain.Terms // the latest revision, when it was asked
-	tally  *quorum.Tally
+	draft  *checkpointDraft
 	askers []func(*chain.Checkpoint)
 	timer  env.Timer
 }
@@ -41,11 +69,10 @@ func (cs *Checkpoints) request(ref chain.Ref, then func()) {
 func (cs *Checkpoints) ask(ask *peer.AskAnchor, then func(*chain.Checkpoint)) {
 	c, running := cs.checking[ask.For.ID]
 	if !running {
-		under := cs.env.Net.Latest()
-		c = &checkpointing{ask: ask, under: under, tally: cs.env.Net.NewTally(under.Signers(), chain.CheckpointDigest(cs.env.Net, ask.For))}
+		c = &checkpointing{ask: ask, draft: newCheckpointDraft(cs.env.Net, ask.For)}
 		cs.checking[ask.For.ID] = c
 		cs.env.Set(&c.timer, anchorTimeout, func() { cs.finish(c, nil) })
-		for _, anchor := range under.Contacts() {
+		for _, anchor := range c.draft.under.Contacts() {
 			cs.env.Send(anchor, ask)
 		}
 	}
@@ -62,19 +89,15 @@ func (cs *Checkpoints) AnchorVote(from quorum.PublicKey, m *peer.AnchorVote) {
 	if !ok {
 		return
 	}
-	if anchor, listed := c.under.AnchorAt(from); listed {
-		c.tally.Add(anchor.Signer, m.Signature)
-	}
-	certificate, ok := c.tally.Certificate(c.under.Threshold)
-	if !ok {
+	checkpoint := c.draft.add(from, m.Signature)
+	if checkpoint == nil {
 		return
 	}
-	checkpoint := chain.Checkpoint{For: c.ask.For, Under: c.under.ID(cs.env.Net), Certificate: certificate}
-	if checked, err := cs.env.Net.CheckCheckpoint(cs.env.Now, checkpoint); err == nil {
+	if checked, err := cs.env.Net.CheckCheckpoint(cs.env.Now, *checkpoint); err == nil {
 		if c.ask.Bundle == nil {
 			cs.atlas.KeepCheckpoint(checked)
 		}
-		cs.finish(c, &checkpoint)
+		cs.finish(c, checkpoint)
 	}
 }
 

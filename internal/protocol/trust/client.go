@@ -58,6 +58,8 @@ func (s *Server) Prove(id call.ID, request call.Prove) {
 		s.serveOwn(ask, reply)
 	case request.Table && s.farBehind(request, head):
 		s.awaitTable(id, ask, request.Start, reply)
+	case s.lacksVouch(ask):
+		s.awaitVouch(id, ask, reply)
 	default:
 		s.serve(ask, reply)
 	}
@@ -70,11 +72,11 @@ func (s *Server) Hangup(id call.ID) {
 	s.endWait(id)
 }
 
-// endWait has a client's question wait for the table no longer.
+// endWait has a client's question wait for the table or a vouch no longer.
 func (s *Server) endWait(id call.ID) {
-	if timer, waits := s.tabled[id]; waits {
+	if timer, waits := s.waiting[id]; waits {
 		s.env.Stop(timer)
-		delete(s.tabled, id)
+		delete(s.waiting, id)
 	}
 }
 
@@ -108,6 +110,38 @@ func (s *Server) serveOwn(ask *peer.Ask, reply func(*peer.Tell)) {
 	s.serve(ask, reply)
 }
 
+// lacksVouch reports whether a client needs the section's vouch for a neighbour's key, which is still being made.
+func (s *Server) lacksVouch(ask *peer.Ask) bool {
+	head := s.atlas.Head(ask.Address)
+	if !head.Prefix.Neighbours(s.atlas.Own().Prefix) || !s.prover.suffices(ask, head) {
+		return false
+	}
+	_, vouched := s.atlas.Vouch(head.Ref.ID)
+	return !vouched && s.atlas.CheckpointFor(head.Ref) == nil
+}
+
+// awaitVouch answers once that vouch has come, or its first gatherer has had its turn. The neighbour could add nothing.
+func (s *Server) awaitVouch(id call.ID, ask *peer.Ask, reply func(*peer.Tell)) {
+	timer := new(env.Timer)
+	answer := func() {
+		s.endWait(id)
+		s.serve(ask, reply)
+	}
+	s.waiting[id] = timer
+	s.env.Set(timer, firstTurn, answer)
+	var look func()
+	look = func() {
+		switch {
+		case !timer.Running():
+		case s.lacksVouch(ask):
+			s.env.Wait(&s.unvouched, look)
+		default:
+			answer()
+		}
+	}
+	s.env.Wait(&s.unvouched, look)
+}
+
 // farBehind reports whether a client may need more than a few links to reach the newest key at an address.
 // That is so whenever its key has expired and this node's has too, or its own only claims to be the later.
 // And from an expired key, no one trail convinces it but its own section's vouch.
@@ -121,7 +155,7 @@ func (s *Server) farBehind(request call.Prove, head chain.Trusted) bool {
 // awaitTable answers once the section's table admits a live key for the address, or with nil if that takes too long.
 func (s *Server) awaitTable(id call.ID, ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	timer := new(env.Timer)
-	s.tabled[id] = timer
+	s.waiting[id] = timer
 	s.env.Set(timer, tableTime, func() {
 		s.endWait(id)
 		reply(nil)

@@ -102,7 +102,6 @@ type want struct {
 	hint   quorum.PublicKey // a peer that has shown that it holds the key
 	shower quorum.PublicKey // the peer whose message has named the key, if any
 	census bool             // the members are wanted too, though the section is distant
-	idle   bool             // no mail or client waits for the key, so nobody will need a trail to it
 	wide   int              // the attempt as which the question is routed, if not zero
 }
 
@@ -118,19 +117,13 @@ func (fr *fetcher) await(ref chain.Ref, hint quorum.PublicKey, then func()) {
 }
 
 // poll asks whether anything is new at an address, and runs then, if set, once it has heard.
-func (fr *fetcher) poll(place address.Address, then func()) { fr.pollFor(want{place: place}, then) }
-
-// pollIdly is poll for a key that nothing waits for.
-func (fr *fetcher) pollIdly(place address.Address) { fr.pollFor(want{place: place, idle: true}, nil) }
-
-func (fr *fetcher) pollFor(w want, then func()) {
-	w.scope = fr.atlas.Head(w.place).Prefix
-	fr.need(w, func(f *fetch) {
+func (fr *fetcher) poll(place address.Address, then func()) {
+	fr.need(want{place: place, scope: fr.atlas.Head(place).Prefix}, func(f *fetch) {
 		switch {
 		case f.heard && then != nil:
 			then()
 		case !f.heard && f.attempt < pollAttempts:
-			fr.pollFor(w, then)
+			fr.poll(place, then)
 		}
 	})
 }
@@ -310,7 +303,7 @@ func (fr *fetcher) ask(f *fetch) {
 	// One of the two ways may be blocked. An answer with a checkpoint has no trail, so the two take turns.
 	ask.Checkpoint = ask.Checkpoint || f.attempt > 2 && f.attempt%2 == 1 && fr.atlas.Unseconded(fr.env.Now, f.unseconded)
 	ask.Census = ask.Census || slices.ContainsFunc(f.wants, func(w want) bool { return w.census })
-	ask.Inclusions = f.asking.idle && f.attempt == 0 && fr.atlas.Leaps.MayInclude(f.scope)
+	ask.Word = f.attempt == 0 && fr.takesWord(f.scope)
 	if f.contested {
 		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
 	}
@@ -424,9 +417,6 @@ func (fr *fetcher) learn(m *peer.Tell) (news bool) {
 		news = fr.atlas.Learn(&m.Earlier[i]) || news
 	}
 	news = fr.atlas.Learn(&m.Proof) || news
-	if len(m.Inclusions) > 0 {
-		news = fr.atlas.Leaps.TakeInclusions(m.Key, m.Inclusions) || news
-	}
 	for _, trail := range m.Trails {
 		news = fr.atlas.Learn(&chain.Proof{Trail: trail}) || news
 	}

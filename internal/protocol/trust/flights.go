@@ -50,6 +50,7 @@ func (fs *flights) ask(ask peer.Ask, attempt int, hear func(*peer.Tell)) time.Du
 	if onlyTrail {
 		ask = peer.Ask{ID: ask.ID, Address: ask.Address, Known: known, Revision: fs.env.Net.LatestID(), Forward: true}
 	}
+	ask.Word = attempt == 0 && fs.takesWord(fs.atlas.Head(ask.Address).Prefix)
 	name := fs.nameOf(ask, attempt)
 	f, joins := fs.open[name]
 	if !joins {

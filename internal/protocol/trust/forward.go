@@ -210,13 +210,14 @@ func (fw *forwarder) vet(f *forwarded, answer *peer.Tell) {
 		fw.finish(f, nil) // This node has the key from the table. The asker can get a leap for less than the links cost.
 		return
 	}
+	fw.atlas.OfferCheckpoint(head, answer.Proof.Checkpoint)
 	f.trailless = fw.prover.needsTrail(f.ask, head) && !fw.atlas.KeepTrail(head.Ref, answer.Proof.Trail)
 	if f.trailless && fw.prover.endsChain(f.ask, head) {
 		return
 	}
 	f.believed, f.census, f.moves = true, answer.Census, fw.vetMoves(answer)
 	if answer.Proof.Checkpoint != nil {
-		if checked, err := fw.env.Net.CheckCheckpoint(fw.env.Now, *answer.Proof.Checkpoint); err == nil {
+		if checked, err := fw.atlas.SoundCheckpoint(fw.env.Now, answer.Proof.Checkpoint); err == nil {
 			f.checkpoint = &checked
 		}
 	}

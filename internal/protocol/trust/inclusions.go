@@ -14,7 +14,7 @@ import (
 // A stale verifier never asks the anchors. It gets their word with the leap, from the section that it asks about or
 // from a fellow that has leapt. That section asks the anchors for its key's inclusions when it first needs them, and
 // hands them to all its members. So the anchors get a few questions from a section every few minutes, however many
-// verifiers ask that section.
+// verifiers ask that section. The same word goes with the links that mail brings, so that mail waits for no trail.
 
 const (
 	// renewInclusions is how long inclusions are used before new ones are asked for.
@@ -40,8 +40,10 @@ type Inclusions struct {
 	view
 	key  chain.Ref
 	held []chain.Inclusion // checked, and one at most by each anchor
+	// draft collects the anchors' signatures of a checkpoint for the key. It is nil until the node has asked for them.
+	draft *checkpointDraft
 
-	spared  time.Time                        // when inclusions could last have spared a trail
+	used    time.Time                        // when the node last sent mail or a receipt to a distant section
 	renewed time.Time                        // when the anchors were last asked, or a fellow's inclusions came
 	awaited map[quorum.PublicKey]anchorState // by the anchors' node keys
 	timer   env.Timer
@@ -66,7 +68,7 @@ func (in *Inclusions) sufficient() bool {
 
 func (in *Inclusions) turnTo(key chain.Ref) {
 	if key != in.key {
-		in.key, in.held, in.renewed = key, nil, time.Time{}
+		in.key, in.held, in.draft, in.renewed = key, nil, nil, time.Time{}
 	}
 }
 
@@ -74,13 +76,14 @@ func (in *Inclusions) turnTo(key chain.Ref) {
 func (in *Inclusions) renew() {
 	in.turnTo(in.atlas.Own().Ref)
 	pause := retryInclusions
-	if in.sufficient() {
+	if in.word(in.key) != nil {
 		pause = renewInclusions
 	}
 	if in.env.Now.Sub(in.renewed) < pause {
 		return
 	}
 	in.renewed, in.awaited = in.env.Now, map[quorum.PublicKey]anchorState{}
+	in.draft = newCheckpointDraft(in.env.Net, in.key)
 	for _, anchor := range in.env.Net.Latest().Contacts() {
 		in.awaited[anchor.Key] = unheard
 		in.env.Send(anchor, &peer.AskInclusion{For: in.key})
@@ -90,17 +93,40 @@ func (in *Inclusions) renew() {
 	}
 }
 
-// forTrail returns the anchors' word for a key, to be sent in place of a trail, or nil. Nobody waits for that word.
-// It costs about as much as one trail, so the anchors are asked only if it would have been used lately.
-func (in *Inclusions) forTrail(key chain.Ref) []chain.Inclusion {
-	if key != in.atlas.Own().Ref {
-		return nil
-	}
-	if in.env.Now.Sub(in.spared) < renewInclusions {
+// checkpoint returns one for a key, to be sent in place of a trail, or nil. Nobody waits for it.
+func (in *Inclusions) checkpoint(key chain.Ref) *chain.Checkpoint {
+	checkpoint := in.atlas.CheckpointFor(key)
+	if checkpoint == nil && key == in.atlas.Own().Ref {
 		in.renew()
 	}
-	in.spared = in.env.Now
-	return in.env.Net.Sufficient(in.env.Now, in.of(key))
+	return checkpoint
+}
+
+// keepAtHand notes that the node has sent a certificate or a receipt to a distant section, which may lack the next key.
+func (in *Inclusions) keepAtHand() {
+	in.used = in.env.Now
+	in.renew()
+}
+
+// handedOver asks the anchors about the section's new key at once, if this node is likely to send mail under it.
+func (in *Inclusions) handedOver() {
+	if in.env.Now.Sub(in.used) < renewInclusions {
+		in.renew()
+	}
+}
+
+// word returns the anchors' word for a key, to go with its links, or nil.
+func (in *Inclusions) word(key chain.Ref) *peer.Word {
+	inclusions, checkpoint := in.env.Net.Sufficient(in.env.Now, in.of(key)), in.atlas.CheckpointFor(key)
+	if inclusions == nil || checkpoint == nil {
+		return nil
+	}
+	return &peer.Word{Checkpoint: *checkpoint, Inclusions: inclusions}
+}
+
+// heldBy reports whether an anchor has shown that it has a key on its disk.
+func (in *Inclusions) heldBy(anchor chain.Anchor, key chain.Ref) bool {
+	return slices.ContainsFunc(in.of(key), func(held chain.Inclusion) bool { return held.Key == anchor.Signer })
 }
 
 // timedOut stops awaiting the anchors that have said nothing, unless the machine is loaded. An answer is then more
@@ -159,6 +185,9 @@ func (in *Inclusions) Included(from quorum.PublicKey, m *peer.Included) {
 		return
 	}
 	in.turnTo(own.Ref)
+	if in.draft != nil && in.atlas.CheckpointFor(own.Ref) == nil {
+		in.atlas.OfferCheckpoint(own.Trusted, in.draft.add(from, m.Signature))
+	}
 	_, asked := in.awaited[from]
 	news := m.Inclusion.Key == anchor.Signer && in.keep(*m.Inclusion)
 	if news && in.sufficient() {
@@ -168,7 +197,8 @@ func (in *Inclusions) Included(from quorum.PublicKey, m *peer.Included) {
 		return // A late answer counts, but an anchor must not keep the node handing round its latest.
 	}
 	if news && in.sufficient() {
-		in.env.SendAll(own.Members, &peer.Inclusions{For: in.key, Inclusions: slices.Clone(in.held)})
+		shared := &peer.Inclusions{For: in.key, Inclusions: slices.Clone(in.held), Checkpoint: in.atlas.CheckpointFor(in.key)}
+		in.env.SendAll(own.Members, shared)
 	}
 	delete(in.awaited, from)
 	in.review()
@@ -181,6 +211,7 @@ func (in *Inclusions) Shared(from quorum.PublicKey, m *peer.Inclusions) {
 		return
 	}
 	in.turnTo(own.Ref)
+	in.atlas.OfferCheckpoint(own.Trusted, m.Checkpoint)
 	news := false
 	for _, inclusion := range m.Inclusions {
 		news = in.keep(inclusion) || news

@@ -20,7 +20,8 @@ const (
 // keyRoot is an anchor's signed root over the live keys of all sections. One is made only when a section asks.
 type keyRoot struct {
 	view
-	inclusions map[quorum.Hash]chain.Inclusion // by key
+	inclusions map[quorum.Hash]chain.Inclusion  // by key
+	signatures map[quorum.Hash]quorum.Signature // of the checkpoints that have gone with those
 	expiry     env.Timer
 	pause      env.Timer
 	waiters    env.Waitlist // for the end of the pause
@@ -42,6 +43,14 @@ func (r *keyRoot) include(key chain.Ref, then func(chain.Inclusion)) {
 	then(r.inclusions[key.ID])
 }
 
+// checkpointSignature returns the anchor's for a key in the root. It is made once, however often it is asked for.
+func (r *keyRoot) checkpointSignature(key chain.Ref) quorum.Signature {
+	if _, signed := r.signatures[key.ID]; !signed {
+		r.signatures[key.ID] = r.env.Net.Sign(r.env.Anchor, chain.CheckpointDigest(r.env.Net, key))
+	}
+	return r.signatures[key.ID]
+}
+
 func (r *keyRoot) sign() {
 	var keys []chain.Ref
 	var pasts [][]quorum.Hash
@@ -51,9 +60,10 @@ func (r *keyRoot) sign() {
 		}
 	}
 	r.inclusions = make(map[quorum.Hash]chain.Inclusion, len(keys))
+	r.signatures = map[quorum.Hash]quorum.Signature{}
 	for i, inclusion := range chain.SignRoot(r.env.Net, r.env.Anchor, r.env.Now, keys, pasts) {
 		r.inclusions[keys[i].ID] = inclusion
 	}
-	r.env.Set(&r.expiry, rootAge, func() { r.inclusions = nil })
+	r.env.Set(&r.expiry, rootAge, func() { r.inclusions, r.signatures = nil, nil })
 	r.env.Set(&r.pause, time.Duration(len(keys))*rootPause, func() { r.env.Resume(&r.waiters) })
 }

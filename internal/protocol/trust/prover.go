@@ -21,9 +21,6 @@ func (p *prover) tell(ask *peer.Ask, head chain.Trusted) (*peer.Tell, bool) {
 	}
 	if ask.Brief {
 		tell.Proof = p.atlas.Brief(head.Ref, known)
-		if len(tell.Proof.Trail) == 0 && atlas.Lacks(known, head.Ref) {
-			tell.Inclusions = p.atlas.Leaps.PassInclusions(head.Ref)
-		}
 	} else {
 		tell.Proof, whole = p.atlas.Proof(head.Ref, known)
 	}
@@ -94,6 +91,9 @@ func (p *prover) wantsTrail(ask *peer.Ask, key chain.Ref) bool {
 // needsTrail reports whether an asker can come to trust a head only by a trail that this node lacks.
 func (p *prover) needsTrail(ask *peer.Ask, head chain.Trusted) bool {
 	if !p.wantsTrail(ask, head.Ref) || p.follows(head.Prefix) {
+		return false
+	}
+	if p.passedLeap(ask, head) == nil && p.atlas.CheckpointFor(head.Ref) != nil {
 		return false
 	}
 	_, whole := p.atlas.Trail(head.Ref)

@@ -74,7 +74,7 @@ func (r *refresher) refresh() {
 	}
 	for _, place := range places {
 		if r.atlas.Overdue(r.atlas.Head(place).Key) {
-			r.fetcher.pollIdly(place)
+			r.fetcher.poll(place, nil)
 		}
 	}
 	r.env.Set(new(env.Timer), 2*r.answerTimeout(), func() {

@@ -27,7 +27,8 @@ type Server struct {
 	prover    prover
 	forwarder *forwarder
 	clocks    clockCheck
-	tabled    map[call.ID]*env.Timer // the clients' questions that wait for the table
+	waiting   map[call.ID]*env.Timer // the clients' questions that wait for the table or a vouch
+	unvouched env.Waitlist           // those that wait for a vouch
 }
 
 // Ask answers a peer.
@@ -86,11 +87,11 @@ func (s *Server) Arrived(arrival *relay.Arrival, m *peer.Ask) {
 func (s *Server) answerRouted(arrival *relay.Arrival, m *peer.Ask, tell *peer.Tell) {
 	var subject *chain.Ref
 	if atlas.LastPage(&tell.Proof) && s.prover.wantsTrail(m, tell.Key) {
-		if m.Inclusions && tell.Leap == nil {
-			tell.Inclusions = s.inclusions.forTrail(tell.Key)
-		}
-		if tell.Inclusions == nil {
-			subject = &tell.Key
+		subject = &tell.Key
+		if m.Word && tell.Leap == nil {
+			if checkpoint := s.inclusions.checkpoint(tell.Key); checkpoint != nil {
+				tell.Proof.Checkpoint, subject = checkpoint, nil
+			}
 		}
 	}
 	arrival.Answer(tell, subject)

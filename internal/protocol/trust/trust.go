@@ -14,8 +14,9 @@
 //	Server, refresher                answer questions; renew the table
 //	forwarder, clockCheck            ask other sections, or the anchors, on another's behalf
 //	Table, Vouches, Anchor           sign for keys
+//	Announcer                        tells the anchors of the section's key
 //	fetcher                          gets the keys that the node lacks
-//	Checkpoints, Inclusions, keyRoot, History, archive, Announcer,
+//	Checkpoints, Inclusions, keyRoot, History, archive,
 //	censusCache, Revisions, Forks    call no other part
 package trust
 
@@ -71,13 +72,13 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 		History:     &History{view: v},
 		Checkpoints: &Checkpoints{view: v, checking: map[quorum.Hash]*checkpointing{}},
 		Inclusions:  &Inclusions{view: v},
-		Announcer:   &Announcer{view: v},
 		Revisions:   &Revisions{view: v},
 		Forks:       &Forks{view: v, shown: map[showing]time.Time{}, excluded: map[quorum.PublicKey]chain.Ref{}},
 		censuses:    &censusCache{view: v, listings: map[address.Prefix]listing{}},
 		archive:     &archive{view: v},
 		turn:        e.Rand.IntN(chain.MaxDepth),
 	}
+	t.Announcer = &Announcer{view: v, inclusions: t.Inclusions}
 	unlisted := new(env.Waitlist)
 	t.fetcher = newFetcher(v, seeds, t.censuses, t.Checkpoints, unlisted)
 	t.Anchor = &Anchor{view: v, fetcher: t.fetcher, root: keyRoot{view: v}, unconfirmed: map[address.Prefix]bool{}}
@@ -85,7 +86,7 @@ func New(e *env.Env, a *atlas.Atlas, r *relay.Relay, moves *directory.Directory,
 	t.Table = newTable(v, t.fetcher, t.archive, unlisted)
 	t.refresher = &refresher{view: v, fetcher: t.fetcher, table: t.Table, started: e.Now}
 	t.Server = &Server{
-		view: v, fetcher: t.fetcher, censuses: t.censuses, checkpoints: t.Checkpoints, table: t.Table, tabled: map[call.ID]*env.Timer{},
+		view: v, fetcher: t.fetcher, censuses: t.censuses, checkpoints: t.Checkpoints, table: t.Table, waiting: map[call.ID]*env.Timer{},
 		inclusions: t.Inclusions, prover: prover{v}, forwarder: newForwarder(v, t.fetcher, t.archive),
 		clocks: clockCheck{view: v, checkpoints: t.Checkpoints},
 	}
@@ -161,12 +162,14 @@ func (t *Trust) Changed() {
 	t.follow()
 	t.Anchor.catchUp()
 	t.Vouches.plan()
+	t.env.Resume(&t.Server.unvouched)
 	t.Table.dropStaleDrafts()
 	t.refresher.plan()
 	t.History.fillGap()
 	if own, serving := t.atlas.Serving(); serving && t.announced != own.Ref.ID {
 		t.announced = own.Ref.ID
 		t.toNeighbours(t.NewHello(false))
+		t.Inclusions.handedOver()
 	}
 }
 

@@ -48,14 +48,16 @@ func (v *view) Related(node quorum.PublicKey) bool {
 	return lists(*v.atlas.Own()) || slices.ContainsFunc(v.atlas.Neighbours(), lists)
 }
 
-func (v *view) follows(p address.Prefix) bool {
-	return slices.ContainsFunc(v.atlas.Followed(), func(key chain.Trusted) bool { return key.Prefix.Overlaps(p) })
-}
+func (v *view) follows(p address.Prefix) bool { return v.atlas.InReach(p) }
 
 // lapsed reports whether a head is a distant section's and has expired, so that its chain may have any length.
 func (v *view) lapsed(head chain.Trusted) bool {
 	return !v.atlas.Live(head.Key) && !v.follows(head.Prefix)
 }
+
+// takesWord reports whether the node would take the anchors' word in place of a trail to a key under a prefix. It has
+// a way of its own to each section that it follows, and an anchor's word should rest on a trail.
+func (v *view) takesWord(p address.Prefix) bool { return !v.atlas.Anchor() && !v.follows(p) }
 
 // Rooted reports whether the archive holds a key's whole ancestry.
 func (v *view) Rooted(key chain.Ref) bool {

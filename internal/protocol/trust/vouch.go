@@ -59,8 +59,7 @@ func (vs *Vouches) plan() {
 		v := &vouching{by: own.Ref, ref: neighbour.Ref}
 		v.tally = vs.env.Net.NewTally(own.Roster, chain.VouchDigest(vs.env.Net, own.Ref.ID, v.ref))
 		vs.vouching[id] = v
-		rank := (own.Roster.Seat(vs.env.Self.Key) + int(own.Ref.ID[0])) % len(own.Roster)
-		vs.env.Set(&v.timer, vs.vouchTurnOf(rank), func() { vs.gather(v) })
+		vs.env.Set(&v.timer, vs.vouchTurnOf(vs.rank()), func() { vs.gather(v) })
 	}
 	for id, v := range vs.vouching {
 		if !wanted[id] {
@@ -68,6 +67,16 @@ func (vs *Vouches) plan() {
 			delete(vs.vouching, id)
 		}
 	}
+}
+
+// rank is this member's place among those who gather vouches. The leader is first, because it is nearest to a quorum,
+// and because the answers that wait for a vouch wait at the leader.
+func (vs *Vouches) rank() int {
+	if vs.relay.Leads() {
+		return 0
+	}
+	own := vs.atlas.Own()
+	return 1 + (own.Roster.Seat(vs.env.Self.Key)+int(own.Ref.ID[0]))%len(own.Roster)
 }
 
 // vouchTurnOf is turnOf for a vouch. No mail waits long for one, so under load each member gets a whole exchange.

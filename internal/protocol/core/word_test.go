@@ -1,0 +1,159 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// mailingNetwork has four sections, of which the first has just sent mail to the last. The anchor is in the second.
+func mailingNetwork(t *testing.T) (w *network, source, destination []*node) {
+	w = newAlteredNetwork(t, 2, func(config *genesis.Config) {
+		config.Nodes[0].Anchor, config.Nodes[seats].Anchor = false, true
+	})
+	return w.warm(), w.nodes[:seats], w.nodes[3*seats : 4*seats]
+}
+
+// changeKey has a section's last member leave, and returns the section's new key.
+func (w *network) changeKey(section []*node) chain.Ref {
+	w.Helper()
+	old := w.status(section[0]).Ref
+	w.turn(section[len(section)-1], core.Leave{})
+	if w.run(10 * time.Second); w.status(section[0]).Ref == old {
+		w.Fatal("no handover")
+	}
+	return w.status(section[0]).Ref
+}
+
+// asksFor reports whether a message is a question about a key, direct or routed.
+func asksFor(m peer.Message, key chain.Ref) bool {
+	ask, ok := m.(*peer.Ask)
+	if packet, routed := m.(*peer.Packet); routed {
+		ask, ok = peer.DecodeAs[*peer.Ask](packet.Body)
+	}
+	return ok && key.Prefix.Contains(ask.Address)
+}
+
+func TestAnchorsWord(t *testing.T) {
+	t.Parallel()
+	t.Run("MailUnderNewKeysWaitsForNoQuestion", func(t *testing.T) {
+		t.Parallel()
+		w, source, destination := mailingNetwork(t)
+		ours, theirs := w.changeKey(source), w.changeKey(destination)
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if slices.Contains(source, from) && asksFor(m, theirs) || slices.Contains(destination, from) && asksFor(m, ours) {
+				t.Error("a member has asked for the other end's key")
+			}
+			return true
+		}
+		s := w.writer(0)
+		client := w.clientAt(mail.AddressOf(s.stream.Sender), false)
+		send := w.call(source[0], call.Send{Messages: s.write(1, 1), Known: client.Known(theirs.Prefix)})
+		if w.run(time.Second); w.outcome(send) != nil {
+			t.Fatal(w.outcome(send))
+		}
+		// The client lacks its own section's new key too, so no trail could convince it.
+		receipt := w.events[send][len(w.events[send])-1].(call.Delivered)
+		if _, err := client.Add(w.now, &receipt.Proof); err != nil || len(receipt.Proof.Trail) > 0 {
+			t.Errorf("the receipt's proof has %d vouches, and the verdict %v", len(receipt.Proof.Trail), err)
+		}
+		if err := receipt.Attestation.Verify(w.Network, client, w.now); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("MailUnderNewKeysNeedsNoAnchor", func(t *testing.T) {
+		t.Parallel()
+		w, source, destination := mailingNetwork(t)
+		w.wordless = true
+		w.changeKey(source)
+		w.changeKey(destination)
+		s := w.writer(0)
+		send := w.call(source[0], call.Send{Messages: s.write(1, 1)})
+		if w.run(time.Second); w.outcome(send) != nil {
+			t.Error(w.outcome(send))
+		}
+	})
+	// Former members have kept a key's link and the word for it, and show those to a section that has missed the key.
+	for name, after := range map[string]time.Duration{"CountsWhileItIsRecent": 0, "DoesNotCountOnceItIsOld": 11 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, source, destination := mailingNetwork(t)
+			key := w.changeKey(source)
+			var kept *peer.Certified
+			w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+				certified, ok := m.(*peer.Certified)
+				if ok && kept == nil {
+					kept = certified
+				}
+				return !ok && !asksFor(m, key)
+			}
+			s := w.writer(0)
+			w.call(source[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(time.Second + after); kept == nil || kept.Word == nil {
+				t.Fatal("the certificate came without the anchors' word")
+			}
+			stranger := secret("stranger").Public()
+			replay := certified(stranger, 1, peer.Parcel{}, kept.Attestation)
+			replay[1] = &peer.Certified{Token: 1, Attestation: kept.Attestation, Links: kept.Links, Word: kept.Word}
+			w.tell(destination[0], stranger, replay...)
+			if _, taken := w.reopen(destination[0]).Lookup(key.ID); taken != (after == 0) {
+				t.Errorf("after %v it has taken the key: %v", after, taken)
+			}
+		})
+	}
+}
+
+func TestAClientsQuestionWaitsForTheVouchForANeighboursKey(t *testing.T) {
+	t.Parallel()
+	w, source, _ := mailingNetwork(t)
+	member, neighbour := source[2], w.nodes[2*seats:3*seats]
+	var late []func()
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if to == member.Key && is[*peer.Vouched](m) {
+			late = append(late, func() { w.tell(member, from.Key, m) })
+		}
+		return to != member.Key || !is[*peer.Vouched](m) && !is[*peer.VouchVote](m)
+	}
+	key := w.changeKey(neighbour)
+	client := w.clientAt(member.Address, false)
+	id := w.call(member, call.Prove{Address: key.Prefix.First(), Known: client.Known(key.Prefix)})
+	w.run(300 * time.Millisecond)
+	late[0]()
+	proved := w.events[id][0].(call.Proved)
+	if _, err := client.Add(w.now, &proved.Proof); err != nil {
+		t.Errorf("the first answer gets the verdict %v", err)
+	}
+}
+
+// The answers that need a vouch for a new key wait at the leader.
+func TestTheLeaderGathersTheVouchForANeighboursKey(t *testing.T) {
+	t.Parallel()
+	w, source, _ := mailingNetwork(t)
+	var leader *node
+	var gatherers []*node
+	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+		switch {
+		case !slices.Contains(source, from):
+		case is[*peer.Propose](m):
+			leader = from
+		case is[*peer.AskVouch](m) && !slices.Contains(gatherers, from):
+			gatherers = append(gatherers, from)
+		}
+		return true
+	}
+	s := w.writer(0)
+	w.call(source[1], call.Send{Messages: s.write(1, 1)})
+	w.run(time.Second)
+	w.changeKey(w.nodes[2*seats : 3*seats])
+	if !slices.Equal(gatherers, []*node{leader}) {
+		t.Errorf("%d members have gathered it, and not just the leader", len(gatherers))
+	}
+}

@@ -1,0 +1,46 @@
+# New keys, off the path of mail
+
+**Decision.** A section that exchanges mail keeps the anchors' word for its key at hand, and sends it with the links that ride on a certificate or a receipt. The leader gathers the section's vouches.
+
+## The problem
+
+On 25 machines, keys were 16% of the slowest waits when quiet, and a third under faults ([the table](where-the-time-goes.md#the-table)).
+We had the simulator print every wait for a key, with its caller and the key's age. The workload was the stand-in for 25 machines, cut to 200 messages a second, with 1,200 joins and as many departures an hour. It had `--hardware vm2`.
+
+- **Each end routed a question for the other's trail.** The links came with the mail, but the first message between each pair of sections waited for a round trip through the relays, at either end. That trip grows with the hops.
+- **In a key's first second the trail waited too,** for a neighbour's vouch. That took eight legs: `Hello`, `Ask`, `Tell`, `AskVouch`, the votes, the plan, the shares, and `Vouched` to reach the leader, where the answer was waiting. These are the messages that the handover has just held, so the two waits add.
+- **Each member then checked that trail,** and so did each client. A trail is 7 KB at seven hops, and lapses when a section on it hands over. The member then routed another question for its next client.
+
+## The options
+
+| What confirms the links that come with mail | Wait | What a member checks | Gives up | |
+|---|---|---|---|---|
+| A trail, fetched on demand | Twice the hops | 2.7 ms, 7.3 KB | | Still used without the anchors |
+| A trail that the parcel gathers | None | The same | A kilobyte for each hop of any parcel under a young key | Not built |
+| Nothing, if the parent's word is recent | None, even in the first second | The link | Former members could fork a distant section's view | No |
+| A checkpoint | None | 0.5 KB | It has no date. Former members could show a key hours after it was replaced, where a question would have brought the successor. | No |
+| A checkpoint, while the key is younger than `grace` | None for two minutes | The same | Nothing. But at the target a pair of sections meets every 13 minutes. | No |
+| Signed roots | None | 1.3 KB | Clients take none, and they expire, so a member would still fetch trails for its clients. | No |
+| **Signed roots and a checkpoint** | None | **The checkpoint. Only the coordinator checks the roots.** | A replaced key can be shown for 10 minutes, and not for 2, to a section that has missed it | Chosen |
+
+No verifier has a new rule. Peers, relays and a client's member could always send a checkpoint, and now do. That made the path for signed roots in a `Tell` needless, and it is gone.
+An anchor's inclusion also shows that it has the key, so members no longer announce the key to that anchor.
+
+**The cost.** Each anchor gets a question from each active section every 2.5 minutes, and one for each new key: about 60 a second at the target. That does not grow with the verifiers.
+
+## Figures
+
+These are single simulated runs of that workload. A wait is one certificate or receipt that a coordinator could not check at once.
+
+| | Waits for 1,000 messages | Their median, and 90th percentile (ms) | Proof bytes for a message | p99 of the first 10 s (ms) | p99 (ms) |
+|---|---|---|---|---|---|
+| Before, 50 s | 74 | 57, 600 | 7,771 | 1,456 | 1,625 |
+| With the anchors' word, 50 s | 23 | 355, 680 | 3,593 | 1,372 | 1,500 |
+| And the leader gathers, 30 s | 22 | 100, 300 | 3,483 | 1,158 | 1,372 |
+
+The word takes away the waits after a key's first 1.3 s. With 50 sections those were short, since routes have three hops. The leader shortens the rest by three legs, and is nearest to a quorum.
+
+## What is left
+
+- The first second. The anchors need a trail before they sign, and the trail needs the vouch. A link sent with the `Hello` would save two more legs, but would often come twice, against P5.
+- After a merge no links ride along, so the first mail of each pair still routes a question.
