@@ -8,7 +8,8 @@ import (
 // A source holds three streams of accepted mail for a destination that is dark, and then heals. A neighbour of the
 // destination can certify that it is dark, and that excuses the source's standby members from their turns.
 // Each of the three sections is three honest members and a liar. The source's liar is its leader.
-// This is the design of journal/healing-by-destination.md, which the nodes do not follow yet.
+// This is package outage, in which the neighbour is any section on the route whose next is dark. A parcel stands for
+// the offers of one turn. A certificate of a cut that the mail could go round is like one from a captured neighbour.
 //
 // Unlike the other models this one has time, in ticks. One member's turn falls on each, and an honest step takes one.
 
@@ -17,7 +18,7 @@ const (
 	healStreams           = 3
 	parcelStreams         = 2 // so the backlog takes two parcels
 
-	// noticeTicks is how long after the healing an honest neighbour may still sign that the destination is dark.
+	// An honest neighbour signs only for a nonce from before the healing, which may be from the same tick.
 	noticeTicks = 1
 	// excuseTicks is how long that counts, from when a member drew the nonce which it answers.
 	excuseTicks = 5

@@ -1,6 +1,6 @@
 # KN15. Some tests demand less than they once did
 
-State: open.
+State: fixed. The gates are part of [CR1](CR1.md).
 
 **Found by.** A review of the changes to tests between aae01a19 and 626e01b6. It searched for deleted functions, skips and changed numbers, so it may have missed some.
 
@@ -16,7 +16,7 @@ State: open.
 | 08a82eca | In the simulator, a new stream must follow only the mail that was accepted before its client started. | Restored, after the fix of [KN6](KN6.md). |
 | 6a212592 | The expected failure of [SD2](SD2.md) became an ordinary check, with no fix. | It has one again, by a script. |
 | 5563442d | One test of the gateway retries a 429 without bound, and another waits until both copies have read the log. | Both demands are back: see [HG65](HG65.md) and [WA56](WA56.md). The retries end after a minute. |
-| d13baa0c, 233d6d5f | A limit on traffic to dark sections leaves straight offers out. Members have 25 s to offer mail there, in place of 15. | The 15 s are an expected failure. |
+| d13baa0c, 233d6d5f | A limit on traffic to dark sections leaves straight offers out. Members have 25 s to offer mail there, in place of 15. | The 15 s are restored, since [probes](../healing-by-destination.md) make the neighbour notice sooner. |
 | d52a9dd9, 53a206fe, 3be1acaa, f3742a13 | Six bounds on cost followed the product, and four tests of the backoff went. | They stay, with the costs below. The backoff itself went. [K45](K45.md) has like ones. |
 | f394e996, 25bb5dfd, 426936eb, 09533c09 | Four small bounds on cost were raised. | They stay, with the costs below. |
 | 2b6ce8d7, d3d01d5d, e37dad4e | The gates of load control exit with 0 when they fail as [CR1](CR1.md). | So while CR1 is open. |
@@ -38,6 +38,6 @@ State: open.
 
 **Cause.** Tests were made to follow the product, mostly with no review.
 
-**Fix.** As the first table says. What is left is the 15 s of dark sections, and the gates of CR1.
+**Fix.** As the first table says. What is left is the gates of CR1.
 
-**Test.** `TestANeighbourNamesTheMembersOfASectionThatIsCutOff` has an expected failure. `TestEachTestThatABugsFileNamesExists` keeps a bug's Go test from being deleted unseen. It does not know subtests, or TypeScript's titles.
+**Test.** `TestANeighbourNamesTheMembersOfASectionThatIsCutOff` demands the 15 s. `TestEachTestThatABugsFileNamesExists` keeps a bug's Go test from being deleted unseen. It does not know subtests, or TypeScript's titles.

@@ -107,6 +107,5 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## In the tests
 
-- [KN15](KN15.md): Some tests were loosened after they failed, or as the product changed, and not all have been restored. (`TestANeighbourNamesTheMembersOfASectionThatIsCutOff`)
 - [KN17](KN17.md): Of about 800 planted bugs, the tests miss 21. (`make mutants`)
 - [KN16](KN16.md): Six open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

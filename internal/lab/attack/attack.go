@@ -235,7 +235,7 @@ func (a *agent) adopt(order *Order) tactic {
 
 func (a *agent) againstFlow(kind Kind) tactic {
 	tactic, ok := map[Kind]tactic{
-		Censor: censor{pretender{a}}, Dawdle: dawdler{pretender{a}}, NeverRelay: hoarder{a}, ClaimFull: refuser{pretender{a}},
+		Censor: censor{pretender{a}}, Dawdle: dawdler{pretender{a}}, NeverRelay: &hoarder{agent: a}, ClaimFull: refuser{pretender{a}},
 		GreetIdle: idler{pretender{a}}, DropHalf: dropper{pretender{a}}, ClaimBusy: complainer{a}, Boast: boaster{a},
 		RaiseLag: misreporter{a, time.Hour}, HideLag: misreporter{a, 0}, StallClients: &staller{agent: a}, JunkParcels: &junker{agent: a},
 	}[kind]

@@ -112,9 +112,29 @@ func carriesMail(message peer.Message) bool {
 }
 
 // hoarder has mail accepted, and lets no parcel or offer leave: neither its own section's, nor those that it should relay.
-type hoarder struct{ *agent }
+// It keeps its section's last certificate of darkness, shows that to only half of the members, and excuses every later
+// turn with it.
+type hoarder struct {
+	*agent
+	darkness *peer.Darkness
+}
 
-func (h hoarder) say(_ chain.Contact, message peer.Message) peer.Message {
+func (h *hoarder) hear(from quorum.PublicKey, message peer.Message) peer.Message {
+	if m, ok := message.(*peer.AskExcuse); ok && h.darkness != nil {
+		renewed := *h.darkness
+		renewed.Nonces = []peer.Nonce{m.Nonce}
+		h.send("old excuses", chain.Contact{Key: from}, h.darkness)
+		h.send("old excuses with new nonces", chain.Contact{Key: from}, &renewed)
+	}
+	return message
+}
+
+func (h *hoarder) say(to chain.Contact, message peer.Message) peer.Message {
+	if m, ok := message.(*peer.Darkness); ok {
+		if h.darkness = m; !Favoured(to.Key) {
+			return nil
+		}
+	}
 	if _, ok := parcelIn(message); ok {
 		h.count("parcels kept back")
 		if packet := message.(*peer.Packet); packet.Confirm {

@@ -18,6 +18,30 @@ func darkBugs() []mutant {
 		"dark: a lone search is no wider", "internal/protocol/outbox/search.go",
 		"\t\t\teffort = trust.Widest", "effort = trust.Guarded",
 		inPackage("protocol/core", "OnlyTheWidestQuestion"), "missing after 30 s",
+	}, {
+		"dark: nothing excuses a turn", "internal/protocol/outbox/turns.go",
+		", t.dispatcher.auditor.Excused(d.stream.Recipient):", ":",
+		inPackage("protocol/core", "Outage/CostsNoTurns"), "the members took up",
+	}, {
+		"dark: an old certificate excuses a turn", "internal/protocol/outage/auditor.go",
+		"slices.Contains(m.Nonces, a.nonce)", "!slices.Contains(m.Nonces, peer.Nonce{})",
+		inPackage("protocol/core", "Outage/OldExcuses"), "the message took",
+	}, {
+		"dark: a certificate that is not checked", "internal/protocol/outage/outage.go",
+		"err = m.Verify(v.Env.Net, key.Roster)", "_ = key",
+		inPackage("protocol/core", "Outage/OldExcuses"), "the message took",
+	}, {
+		"dark: any cut excuses any mail", "internal/protocol/outage/auditor.go",
+		"return a.excused[c] })", "return true })",
+		inPackage("protocol/core", "Outage/OffTheRoute"), "the message took",
+	}, {
+		"dark: no turn is forced", "internal/protocol/outage/auditor.go",
+		"|| a.skipped == maxSkipped ", "",
+		inPackage("protocol/core", "Outage/WayRound"), "with a hostile leader",
+	}, {
+		"dark: a member signs whatever it hears", "internal/protocol/outage/witness.go",
+		"if w.silent(m.Dark, began) {", "if true {",
+		inPackage("protocol/core", "Outage/CannotCertify"), "members signed",
 	}}
 }
 

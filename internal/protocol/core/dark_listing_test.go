@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/quorum"
@@ -25,9 +24,7 @@ func TestANeighbourNamesTheMembersOfASectionThatIsCutOff(t *testing.T) {
 	s := w.between(identityUnder(source[0].Address.Prefix(2)), identityUnder(dark[0].Address.Prefix(2)), 0)
 	id := w.call(source[0], call.Send{Messages: s.write(1, 1)})
 	w.run(15 * time.Second)
-	slow := knownbug.If(len(offered) != seats, "after 15 s only %d members have offered the mail", len(offered))
-	knownbug.Expect(t, "KN15", "after 15 s only", slow)
-	if w.run(10 * time.Second); len(offered) != seats {
+	if len(offered) != seats {
 		t.Errorf("%d of %d members have offered the mail straight to the destination", len(offered), seats)
 	}
 	w.pass = nil

@@ -57,3 +57,9 @@ func (d *Member) latelySigned(from chain.Contact, signed peer.SignedContact) boo
 	d.Env.Cause.Wasted += quota.Signature
 	return d.Env.Now.Sub(signed.At).Abs() < contactLife && d.Env.Net.Signed(from.Key, signed.Digest(d.Env.Net, from), signed.Signature)
 }
+
+// Facing returns those of a section's members that face one seat of another, if both stood in rows of the same length.
+// So any share of the seats faces at least that share of the members.
+func Facing(members []chain.Node, seat, seats int) []chain.Node {
+	return members[seat*len(members)/seats : ((seat+1)*len(members)+seats-1)/seats]
+}

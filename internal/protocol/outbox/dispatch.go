@@ -6,8 +6,10 @@ import (
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/load"
+	"github.com/lanternet/lanternet/internal/protocol/outage"
 )
 
 // dispatcher sends each offer to members of its destination, for whom it may first have to search (search.go).
@@ -16,6 +18,8 @@ type dispatcher struct {
 	pending  *pending
 	attempts *attempts
 	lanes    *lanes
+	prober   *outage.Prober
+	auditor  *outage.Auditor
 
 	// offer makes a new offer, for a delivery that has waited for a search.
 	offer func(*pendingDelivery, *chain.Contact)
@@ -30,6 +34,18 @@ type dispatcher struct {
 
 // dispatch sends an attempt as an offer.
 func (dp *dispatcher) dispatch(at *attempt, to *chain.Contact) {
+	dp.makeOffer(at)
+	dp.sendOffer(at.delivery, at, to)
+}
+
+// dispatchByRelays sends an attempt as an offer that needs no search, and no connection but for its receipt.
+func (dp *dispatcher) dispatchByRelays(at *attempt) {
+	dp.makeOffer(at)
+	dp.Relay.Post(at.delivery.stream.Recipient, dp.attempts.label(at), dp.lanes.number(at.delivery))
+}
+
+// makeOffer marks an attempt as one, and forgets the oldest of too many.
+func (dp *dispatcher) makeOffer(at *attempt) {
 	d := at.delivery
 	at.offer = true
 	surplus := -maxOffers
@@ -42,7 +58,6 @@ func (dp *dispatcher) dispatch(at *attempt, to *chain.Contact) {
 		oldest := d.attempts[slices.IndexFunc(d.attempts, func(at *attempt) bool { return at.offer })]
 		dp.attempts.forget(d, func(at *attempt) bool { return at == oldest })
 	}
-	dp.sendOffer(d, at, to)
 }
 
 // sendOffer sends an offer to a node, or else to those of its destination's members whose turn it is.
@@ -65,7 +80,7 @@ func (dp *dispatcher) sendOffer(d *pendingDelivery, at *attempt, to *chain.Conta
 func (dp *dispatcher) addressees(d *pendingDelivery, members []chain.Node) (to []chain.Contact) {
 	// On loaded machines offers are kept few, and promise no time.
 	if roster := dp.Atlas.Own().Roster; d.offered && roster.Has(dp.Env.Self.Key) && !dp.Env.Lagging() {
-		for _, member := range facing(members, roster.Seat(dp.Env.Self.Key), len(roster)) {
+		for _, member := range delivery.Facing(members, roster.Seat(dp.Env.Self.Key), len(roster)) {
 			to = append(to, member.Contact)
 		}
 		// After a lap that may not be enough, since fewer may hold the outbox, or the list of members may be out of
@@ -78,12 +93,6 @@ func (dp *dispatcher) addressees(d *pendingDelivery, members []chain.Node) (to [
 		to = append(to, next)
 	}
 	return to
-}
-
-// facing returns those of a section's members that face one seat of another, if both stood in rows of the same length.
-// So any share of the seats faces at least that share of the members.
-func facing(members []chain.Node, seat, seats int) []chain.Node {
-	return members[seat*len(members)/seats : ((seat+1)*len(members)+seats-1)/seats]
 }
 
 // untried returns a member that has not had this node's offer of a delivery yet, or else starts again. It goes

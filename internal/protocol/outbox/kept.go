@@ -99,15 +99,13 @@ func (c *coordinator) carryKept(d *pendingDelivery) bool {
 	case a == nil || !c.Atlas.Counts(a.Key) || c.Atlas.FoundersSum(a):
 		return false
 	case a.Position.Number <= c.reach(c.Ledger.Get(mail.Outbox, d.stream)).Number:
-		c.offerWith(d, a, nil)
+		c.dispatcher.dispatch(c.sealed(d, a), nil)
 	case c.relayedLarge:
 		return false
 	default:
 		c.attempts.forget(d, func(at *attempt) bool { return !at.offer })
-		at := c.attempts.start(d, a.Position.Number)
-		c.attempts.seal(at, a)
 		c.relayedLarge, d.relayed = true, 0
-		c.attempts.relay(d, at)
+		c.attempts.relay(d, c.sealed(d, a))
 	}
 	return true
 }

@@ -50,26 +50,31 @@ func (v *view) bestCertificate(d *pendingDelivery) *mail.Attestation {
 	return d.shared
 }
 
-// offer offers a delivery to a node of its destination, or else to the one whose turn it is. It has the outbox
-// certified again if it must.
+// offer offers a delivery to a node of its destination, or else to the one whose turn it is.
 func (c *coordinator) offer(d *pendingDelivery, to *chain.Contact) {
+	c.offerBy(d, func(at *attempt) { c.dispatcher.dispatch(at, to) })
+}
+
+// offerBy makes an attempt for an offer, and has the outbox certified again if it must.
+func (c *coordinator) offerBy(d *pendingDelivery, dispatch func(*attempt)) {
 	c.keepCertificate(d)
 	c.renewLarge(d)
 	if a := c.bestCertificate(d); a != nil {
 		c.publish(d, a)
-		c.offerWith(d, a, to)
+		dispatch(c.sealed(d, a))
 		return
 	}
 	entry := c.Ledger.Get(mail.Outbox, d.stream)
 	// What is accepted goes first and alone. The voters hold that, and may have no room for what has been added here
 	// since.
-	c.certifyAgain(d, c.reach(entry), entry.Forked || d.kept, func(at *attempt) { c.dispatcher.dispatch(at, to) })
+	c.certifyAgain(d, c.reach(entry), entry.Forked || d.kept, dispatch)
 }
 
-func (c *coordinator) offerWith(d *pendingDelivery, a *mail.Attestation, to *chain.Contact) {
+// sealed starts an attempt that has its certificate.
+func (c *coordinator) sealed(d *pendingDelivery, a *mail.Attestation) *attempt {
 	at := c.attempts.start(d, a.Position.Number)
 	c.attempts.seal(at, a)
-	c.dispatcher.dispatch(at, to)
+	return at
 }
 
 // offerPiece offers the first few messages to a node that has said that it cannot take more at once. The usual offers

@@ -39,6 +39,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/load"
+	"github.com/lanternet/lanternet/internal/protocol/outage"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -55,6 +56,8 @@ type Outbox struct {
 	// Each of these takes its own kinds of message.
 	Forwarder *Forwarder
 	Receipts  *Receipts
+	Auditor   *outage.Auditor
+	Prober    *outage.Prober
 
 	validator   *validator
 	admission   *admission
@@ -74,13 +77,14 @@ func New(member *delivery.Member) *Outbox {
 	v, gauge := view{member}, &member.Env.Gauge
 	monitor := leaderMonitor{v}
 	o := &Outbox{view: v, limits: newLimits(v)}
+	o.Auditor, o.Prober = outage.NewSource(member)
 	o.validator = &validator{view: v, limits: o.limits, hosts: newHosts()}
 	o.lanes = &lanes{view: v, limits: o.limits, bySection: map[address.Prefix]*lane{}}
 	o.attempts = &attempts{view: v, lanes: o.lanes, byToken: map[uint64]*attempt{}}
 	o.pending = &pending{view: v, limits: o.limits, attempts: o.attempts, bySlot: map[stream.Slot]*pendingDelivery{}}
 	o.calls = &calls{view: v, limits: o.limits, pending: o.pending, monitor: monitor, byID: map[call.ID]*send{}}
 	o.dispatcher = &dispatcher{
-		view: v, pending: o.pending, attempts: o.attempts, lanes: o.lanes,
+		view: v, pending: o.pending, attempts: o.attempts, lanes: o.lanes, prober: o.Prober, auditor: o.Auditor,
 		searches: map[address.Prefix]*search{}, again: gauge.Budget(load.Searches),
 	}
 	o.coordinator = &coordinator{

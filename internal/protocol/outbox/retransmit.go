@@ -118,6 +118,7 @@ func (c *coordinator) retransmit() {
 	for _, d := range r.deliveries {
 		c.keepCertificate(d)
 	}
+	c.probe()
 	if !c.offers().Allows(now) {
 		return
 	}
@@ -146,6 +147,30 @@ func (c *coordinator) retransmit() {
 		d.retried, r.offered[destination] = now, now
 		c.Env.Counters.Retries++
 		c.offer(d, c.lanes.helperFor(d))
+	}
+}
+
+// probe has a leader look for the cuts that hold up its mail.
+func (c *coordinator) probe() {
+	if !c.Leaders.Leads() {
+		return
+	}
+	var recipients []address.Address
+	for _, d := range c.retransmits.deliveries {
+		recipients = append(recipients, d.stream.Recipient)
+	}
+	c.dispatcher.prober.Probe(recipients, c.reopened)
+}
+
+// reopened offers all that is overdue behind a cut that has ended. It needs no leave, since none of it is merely late.
+func (c *coordinator) reopened(behind func(address.Address) bool) {
+	for _, d := range slices.Clone(c.retransmits.deliveries) {
+		if d.state == overdue && behind(d.stream.Recipient) {
+			c.noteOwed(d)
+			d.retried, c.retransmits.offered[d.share.section] = c.Env.Now, c.Env.Now
+			c.Env.Counters.Retries++
+			c.offerBy(d, c.dispatcher.dispatchByRelays)
+		}
 	}
 }
 

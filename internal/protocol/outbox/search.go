@@ -108,6 +108,9 @@ func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
 		dp.mayWiden = false
 		dp.Env.Set(&dp.widening, dp.Env.Timeout(), dp.widenSearches)
 	}
+	if effort == trust.Persistent && dp.behindCut(d) {
+		effort = trust.Narrow
+	}
 	switch effort {
 	case trust.Narrow:
 		if now.Sub(s.asked) < staleAfter*dp.Env.Timeout() && !d.offered || s.asked.Equal(now) {
@@ -138,11 +141,18 @@ func (dp *dispatcher) endIfNeedless(s *search) bool {
 
 // needsSearch reports whether a delivery still lacks a way to its destination.
 func (dp *dispatcher) needsSearch(d *pendingDelivery) bool {
-	if !dp.pending.alive(d) {
+	if !dp.pending.alive(d) || dp.behindCut(d) {
 		return false
 	}
 	known, listed := dp.Trust.Members(d.stream.Recipient)
 	return len(known) == 0 || dp.stuck(d) && dp.Env.Now.Sub(listed) > relocateEvery
+}
+
+// behindCut reports whether this node has itself found a delivery's route cut, so that no wide question would help.
+// The search goes on in a turn that had no excuse, and where only its detour by the other neighbours is left.
+func (dp *dispatcher) behindCut(d *pendingDelivery) bool {
+	to := d.stream.Recipient
+	return !d.offered && dp.prober.Dark(to) && dp.Relay.Sideways(to) == nil
 }
 
 // stuck reports whether a delivery has gone for so long without a receipt that the listed members may be wrong.
@@ -182,7 +192,7 @@ func (dp *dispatcher) offerAll(waiting []*pendingDelivery) {
 // confirm asks round the relays' leaders if the members that were found have given no receipt, since any relay can give
 // the census of a past key. The neighbour of a dark section answers for it too, so a first census gets the cheapest question.
 func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
-	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return dp.pending.alive(d) && d.held > 0 })
+	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return dp.pending.alive(d) && d.held > 0 && !dp.behindCut(d) })
 	if i < 0 || dp.Env.Lagging() {
 		return
 	}

@@ -100,13 +100,13 @@ func (r *Relay) Sideways(to address.Address) (members []chain.Node) {
 	return members
 }
 
-// endsInTheDark reports whether another node's narrow packet, which is no parcel, is for a neighbour that seems to be cut off.
-func (r *Relay) endsInTheDark(packet *peer.Packet) bool {
-	if packet.Attempt > 0 || packet.Lane > 0 || packet.Hops == 0 {
-		return false
+// darkAhead returns the next section of a narrow packet that is no parcel, and whether that seems to be cut off.
+func (r *Relay) darkAhead(packet *peer.Packet) (address.Prefix, bool) {
+	if packet.Attempt > 0 || packet.Lane > 0 {
+		return address.Prefix{}, false
 	}
 	next := r.closer(packet.To)[0]
-	return next != r.atlas.Own() && next.Prefix.Contains(packet.To) && r.leaders.Dark(next)
+	return next.Prefix, next != r.atlas.Own() && r.leaders.Dark(next)
 }
 
 // lastHop returns the members of its destination to which a first attempt goes, and whether that is one of a crew.

@@ -50,8 +50,9 @@ type Relay struct {
 	leaders *leader.Leaders
 	// Arrive is given each packet for the node's own section.
 	Arrive func(*Arrival)
-	// Stranded is given each narrow packet, but a parcel, for a neighbour that seems to be cut off. It reports whether it has answered.
-	Stranded func(*Arrival) bool
+	// Stranded is given each narrow packet, but a parcel, whose next section seems to be cut off, and that section.
+	// It reports whether it has taken the packet, which otherwise goes round.
+	Stranded func(*Arrival, address.Prefix) bool
 
 	flights map[quorum.Hash]*flight
 	order   []*flight // oldest first
@@ -295,7 +296,7 @@ func (r *Relay) route(f *flight, packet *peer.Packet) {
 		r.Arrive(&Arrival{packet, r, f})
 		return
 	}
-	if r.Stranded != nil && r.endsInTheDark(packet) && r.Stranded(&Arrival{packet, r, f}) {
+	if next, dark := r.darkAhead(packet); dark && r.Stranded != nil && r.Stranded(&Arrival{packet, r, f}, next) {
 		return
 	}
 	r.forward(f, packet)

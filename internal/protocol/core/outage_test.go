@@ -1,0 +1,186 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// outage is four real sections, of which some are cut off. The route from 00 to 11 leads through 10.
+type outage struct {
+	*network
+	sections [][]*node
+	leader   *node   // of 00
+	dark     []*node // hear nobody else
+	hostile  bool    // no parcel leaves the leader
+
+	shown []*peer.Darkness // by the leader
+	// forge, if set, gives the leader's further answers to a member that asks for an excuse.
+	forge func(nonce peer.Nonce) []peer.Message
+}
+
+func newOutage(t *testing.T) *outage {
+	w := &outage{network: newRealNetwork(t, 2, 1).warm()}
+	w.sections = slices.Collect(slices.Chunk(w.nodes, realSeats))
+	w.leader = w.leaderAmong(w.sections[0])
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		switch m := m.(type) {
+		case *peer.Darkness:
+			w.shown = append(w.shown, m)
+		case *peer.AskExcuse:
+			if w.forge != nil {
+				w.send(to, from.Key, w.forge(m.Nonce)...)
+			}
+		}
+		keptBack := w.hostile && from == w.leader && parcelIn(m) != nil
+		return !keptBack && among(w.dark, from.Key) == among(w.dark, to)
+	}
+	return w
+}
+
+// sendTo calls the leader of a section with a message on each of so many streams to another.
+func (w *outage) sendTo(from, to byte, count int) (ids []call.ID) {
+	for range count {
+		s := w.between(application("alice", from), application("bob", to), int(w.calls))
+		ids = append(ids, w.call(w.leaderAmong(w.sections[from]), call.Send{Messages: s.write(1, 1)}))
+	}
+	return ids
+}
+
+func (w *outage) takeovers() (sum uint64) {
+	for _, n := range w.nodes {
+		sum += w.status(n).Counters.Takeovers
+	}
+	return sum
+}
+
+// timeUntil returns how long some calls take from now to be delivered, up to three minutes.
+func (w *outage) timeUntil(ids []call.ID) time.Duration {
+	began := w.now
+	for having[call.Delivered](w.network, ids) < len(ids) && w.now.Sub(began) < 3*time.Minute {
+		w.run(timeout / 10)
+	}
+	return w.now.Sub(began)
+}
+
+func TestOutage(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T, *outage){
+		"CostsNoTurnsOnEitherSide":           costsNoTurns,
+		"OldExcusesDelayNoMail":              oldExcusesDelayNoMail,
+		"ACutOffTheRouteExcusesNoTurn":       cutOffTheRoute,
+		"MailThatHasAWayRoundIsNotHeldUp":    mailWithAWayRound,
+		"AThirdOfBothSectionsCannotCertify":  thirdCannotCertify,
+		"AMemberPingsForFewRoundsOfOneAsker": fewRoundsOfOneAsker,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newOutage(t))
+		})
+	}
+}
+
+func costsNoTurns(t *testing.T, w *outage) {
+	w.dark = w.sections[3]
+	ids := slices.Concat(w.sendTo(0, 3, 40), w.sendTo(3, 0, 40))
+	w.run(12 * time.Second)
+	before, pass, wide := w.takeovers(), w.pass, 0
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if packet, ok := m.(*peer.Packet); ok && packet.Attempt > 0 && among(w.sections[0], from.Key) {
+			wide++
+		}
+		return pass(from, to, m)
+	}
+	w.run(2 * realLap)
+	w.dark = nil
+	if took := w.timeUntil(ids); took > 2*timeout {
+		t.Errorf("the backlog took %v", took)
+	}
+	if w.run(realLap); w.takeovers() > before || wide > 0 {
+		t.Errorf("the members took up %d outboxes, and sent %d wide packets", w.takeovers()-before, wide)
+	}
+}
+
+// The leader excuses the turns truly during the outage. It then shows its last certificate to whoever asks, as it
+// is and with the asker's nonce.
+func oldExcusesDelayNoMail(t *testing.T, w *outage) {
+	w.dark, w.hostile = w.sections[3], true
+	ids := w.sendTo(0, 3, 1)
+	w.run(20 * time.Second)
+	old, asked := w.shown[len(w.shown)-1], 0
+	w.dark, w.forge = nil, func(nonce peer.Nonce) []peer.Message {
+		renewed := *old
+		renewed.Nonces, asked = []peer.Nonce{nonce}, asked+1
+		return []peer.Message{old, &renewed}
+	}
+	// Any member may be the one that reaches an honest partner, and it needs a lap. So the first must not be later.
+	if took := w.timeUntil(ids); took > 6*timeout || asked == 0 {
+		t.Errorf("the message took %v, and %d members asked for an excuse", took, asked)
+	}
+}
+
+// The leader has true and fresh certificates that 01 is dark, which is not on the way to 11.
+func cutOffTheRoute(t *testing.T, w *outage) {
+	w.dark, w.hostile = w.sections[1], true
+	w.sendTo(0, 1, 1)
+	w.run(15 * time.Second)
+	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 5*time.Second+realLap || len(w.shown) == 0 {
+		t.Errorf("the message took %v, beside %d certificates", took, len(w.shown))
+	}
+}
+
+// Section 10 stays dark, so the outage has not healed. But 11 can be reached through 01.
+func mailWithAWayRound(t *testing.T, w *outage) {
+	w.dark = w.sections[2]
+	w.sendTo(0, 2, 1)
+	w.run(15 * time.Second)
+	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 2*timeout {
+		t.Errorf("with an honest leader the message took %v", took)
+	}
+	w.hostile = true
+	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 5*realLap {
+		t.Errorf("with a hostile leader the message took %v", took)
+	}
+}
+
+// askDark has the first member of 10 ask the others to certify 11, and returns how many sign.
+func (w *outage) askDark(rounds int) (votes int) {
+	asker, pass := w.sections[2][0], w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.DarkVote](m) {
+			votes++
+		}
+		return pass(from, to, m)
+	}
+	for round := range rounds {
+		ask := &peer.AskDark{Key: w.status(asker).Ref, Dark: []address.Prefix{chaintest.Prefix("11")}, Root: quorum.Hash{byte(round)}}
+		for _, n := range w.sections[2][1:] {
+			w.send(asker.Key, n.Key, ask)
+		}
+	}
+	w.run(3 * timeout)
+	w.pass = pass
+	return votes
+}
+
+// The liars of 10 sign anything, so they need nine honest members to join them.
+func thirdCannotCertify(t *testing.T, w *outage) {
+	const third = realSeats / 3
+	w.dark = w.sections[3][:third]
+	if votes := w.askDark(1); votes == 0 || votes > third {
+		t.Errorf("%d members signed beside a silent third", votes)
+	}
+}
+
+func fewRoundsOfOneAsker(t *testing.T, w *outage) {
+	w.dark = w.sections[3]
+	if votes := w.askDark(100); votes != 3*(realSeats-1) {
+		t.Errorf("a hundred rounds at once had %d votes", votes)
+	}
+}

@@ -1,0 +1,125 @@
+package outage
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/protocol/delivery"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// A member draws its nonce leadTimeouts before its turn. P4's sum has as long for that as for neglect.
+	leadTimeouts = 5
+	// After maxSkipped turns in a row a member takes one whatever it is shown. Its mail may have a way round the cut.
+	maxSkipped = 4
+	// A cut that the leader has shown is remembered for reportedFor.
+	reportedFor = 2 * announceEvery
+)
+
+// Auditor is a member's part. It decides which destinations the member may leave out of its turn.
+//
+// Invariant: a destination is left out only if its route was cut within leadTimeouts before the turn.
+type Auditor struct {
+	view
+	// submit gives a nonce to the node's own Prober.
+	submit func(quorum.PublicKey, *peer.AskExcuse)
+
+	reported map[cut]time.Time // by the leader, perhaps with a certificate of long ago
+	draw     env.Timer
+	turn     time.Time // the member's next
+
+	// The nonce for that turn, or zero, and the cuts that have been certified since it was drawn.
+	nonce peer.Nonce
+	drawn time.Time
+	fresh map[cut]bool
+
+	excused map[cut]bool // in the present turn
+	skipped int          // turns in a row that had any
+}
+
+// NewSource returns a node's two parts as a member of a source.
+func NewSource(member *delivery.Member) (*Auditor, *Prober) {
+	a := &Auditor{view: view{member}, reported: map[cut]time.Time{}}
+	p := &Prober{view: view{member}, auditor: a, cuts: map[cut]*known{}}
+	a.submit = p.AskExcuse
+	return a, p
+}
+
+// Plan says when the member's next turn is.
+func (a *Auditor) Plan(turn time.Time) {
+	a.turn, a.nonce, a.fresh = turn, peer.Nonce{}, nil
+	a.Env.Stop(&a.draw)
+	a.planDraw()
+}
+
+// planDraw sets the timer for the nonce, but only during an outage.
+func (a *Auditor) planDraw() {
+	maps.DeleteFunc(a.reported, func(_ cut, at time.Time) bool { return a.Env.Now.Sub(at) >= reportedFor })
+	pending := a.draw.Running() || a.fresh != nil
+	if len(a.reported) == 0 || pending || a.skipped == maxSkipped || !a.turn.After(a.Env.Now) {
+		return
+	}
+	a.Env.Set(&a.draw, max(a.turn.Sub(a.Env.Now)-leadTimeouts*a.Env.Timeout(), 0), func() {
+		a.nonce, a.drawn, a.fresh = a.drawNonce(), a.Env.Now, map[cut]bool{}
+		if leader := a.Leaders.Leader(); leader.Key == a.Env.Self.Key {
+			a.submit(leader.Key, &peer.AskExcuse{Nonce: a.nonce})
+		} else {
+			a.Env.Send(leader, &peer.AskExcuse{Nonce: a.nonce})
+		}
+	})
+}
+
+// Darkness takes a certificate from the leader.
+func (a *Auditor) Darkness(from quorum.PublicKey, m *peer.Darkness) {
+	if from == a.Leaders.Leader().Key {
+		a.verify(m, from, func() { a.take(m) })
+	}
+}
+
+// take notes a certificate that has been verified.
+func (a *Auditor) take(m *peer.Darkness) {
+	for _, c := range cutsOf(m) {
+		if _, ok := a.reported[c]; !ok && len(a.reported) == maxCuts {
+			continue
+		}
+		if a.reported[c] = a.Env.Now; a.fresh != nil && slices.Contains(m.Nonces, a.nonce) {
+			a.fresh[c] = true
+		}
+	}
+	a.planDraw()
+}
+
+// StartTurn uses up the nonce.
+func (a *Auditor) StartTurn() {
+	a.excused, a.fresh = a.fresh, nil
+	if a.Env.Now.Sub(a.drawn) > (leadTimeouts+1)*a.Env.Timeout() { // the node has been paused
+		a.excused = nil
+	}
+	if a.skipped++; len(a.excused) == 0 {
+		a.skipped = 0
+	}
+}
+
+// Excused reports whether the member may leave an address out of its present turn.
+func (a *Auditor) Excused(to address.Address) bool {
+	if len(a.excused) == 0 {
+		return false
+	}
+	_, excused := a.firstCut(to, func(c cut) bool { return a.excused[c] })
+	return excused
+}
+
+// Reported reports whether the leader has lately shown a cut before an address. The certificate may be old, so nothing
+// that P4 needs may go by this.
+func (a *Auditor) Reported(to address.Address) bool {
+	if len(a.reported) == 0 {
+		return false
+	}
+	_, reported := a.firstCut(to, func(c cut) bool { return a.Env.Now.Sub(a.reported[c]) < reportedFor })
+	return reported
+}
