@@ -1,8 +1,8 @@
 # Healing by destination
 
-**Decision, not yet built.** While a section is dark, only each source's leader probes it. A neighbour of the dark section certifies that it is dark, and the leader shows that certificate to its members. A member that holds a fresh one skips its turn.
-When the way opens, the leader sends the whole backlog as one manifest, before the last certificate has run out.
-[The model](../model/healing_test.go) has been searched in full. No cost below has been measured: all are calculated.
+**Decision.** Only proof that the route is cut excuses a standby's turn. The section before the cut signs over the standby's own nonce, and one such certificate covers every destination behind that cut.
+The same section tells the source's leader when the cut ends, and the leader then offers the backlog through the relays.
+[The protocol](../docs/peer-protocol.md#an-outage) has the rules, and [the model](../model/healing_test.go) has been searched in full.
 
 ## The problem
 
@@ -25,13 +25,47 @@ A leader that keeps mail back looks just like one whose destination is dark. So 
 | Keep the turns, and share the census that one member has found | Any relay can give a past census. Nothing shows that a census is the newest, so each would still search. |
 | Keep the turns, and put them off while somebody says that it carries the backlog | That thins the crowd at the healing, but saves nothing during the outage. |
 | A neighbour signs a dated statement, as for `Busy` | A leader can hoard statements. Clocks may differ by minutes, and the 30 s would then depend on theirs. |
-| **A neighbour's quorum signs over the standby's own nonce** | Chosen. It needs no clock, and cannot be hoarded. |
+| Have relays merge the members' equal questions | A merged packet may have left just before the healing, at each hop. And every member would still dial. |
+| **A quorum signs over the standby's own nonce** | Chosen. It needs no clock, and cannot be hoarded. |
 
-## The design
+## What was built, and how it differs from the first design
+
+[The first design](#the-first-design) had a dark section's neighbour certify it, and sent each backlog as a manifest. Working through the stand-in changed four things.
+
+| First design | Built | Why |
+|---|---|---|
+| A neighbour of the destination certifies. | The section before the first cut on the route does, which may be the source. | Half of the stuck mail is on the small side of a partition, which reaches no neighbour of its destinations. And a source has one to four cuts, where it may have a hundred dark destinations. |
+| A manifest for each destination | One offer for each outbox, through the relays | With 600 sections a source has about one stuck message for each destination (calculated). Offers that leave in one turn share a frame and a round already. |
+| The leader shows certificates to all, every 2*T*. | A member asks once, 5*T* before its turn. | That is 5 frames a second in place of 25, and one nonce in place of four. |
+| The neighbour watches all the time, and the lap shrinks to 10*T*. | It pings after it has seen the nonce, and the lap stays. | It can then sign nothing after the healing. The excuse's 5*T* take the place of the 5 s of neglect, so the sum is still 30 s. |
+
+The budgets and timers that the first design would have removed therefore stay. They serve mail that is lost or late without an outage, and turns without an excuse. So the product grew, by about 600 lines.
+
+**What is given up.** A cut in the middle of the route excuses a turn even if there is a way round. The promise counts that as an outage, and an honest leader takes the way round at once.
+But behind a hostile leader such mail now waits for up to five laps, until a member takes a turn regardless. It took one lap. The same holds if the leader is honest, and a relay on the way round drops every narrow packet.
+
+## Results
+
+The simulator ran the stand-in on `vm2` for a minute, with its steady churn and no history. A sixteenth of the addresses were cut off from 20 s to 40 s. Each figure is one run.
+
+| 64 machines | Before | No turns at all, which is unsafe | Built |
+|---|---|---|---|
+| Cores in the second half of the cut; 20.4 without a fault | 23.6 | 21.4 | 21.6 |
+| Cores in the 10 s after the healing, which have a fifth more receipts | 31.2 | 26.8 | 24.5 |
+| Ends of handshakes a second, then | 4,909 | 2,648 | 1,272 |
+| Frames a second, then | 53,400 | 42,900 | 39,800 |
+| Outboxes that standbys took up in a second, before and after | 1,386, 533 | 82, 61 | 31, 4 |
+| p99 of the mail that was sent in those 10 s (ms) | 2,837 | 1,414 | 1,318 |
+| The slowest receipt (s), which includes the cut | 24.3 | 27.5 | 23.6 |
+
+So the excuses by themselves gain about what the middle column does: 4.4 of the 10.8 extra cores. The leader's share is another 2.3: it sends no wide questions behind a cut, and the members take no early turns there.
+What is left is about the price of the backlog's receipts.
+
+## The first design
 
 *T* is the timeout, which is 1 s on calm machines. S is the source, D the destination, and N any neighbour of D.
 
-### Messages
+### First design: messages
 
 | Message | From, to | Content |
 |---|---|---|
@@ -44,14 +78,14 @@ A leader that keeps mail back looks just like one whose destination is dark. So 
 | `Manifest` | A carrier, to one member of D | Up to 256 of today's offers in one frame, each a stream with its certificate. It replaces the single offer. |
 | `Fetch`, `Messages` | D's coordinator and the carrier | Today's `Greeting` and its answer, for all streams of a manifest at once. D records them in one round, and returns the receipts in one frame. |
 
-### The neighbour
+### First design: the neighbour
 
 A member of N watches the members of D that [face](../docs/peer-protocol.md#4-a-retry) it. While `AskDark` keeps coming, it pings those once in each *T*.
 It signs only if none of them has answered for 2*T*, and it has pinged them in that time. Its leader starts a round at most once in each *T*.
 
 **Invariant.** A quorum of N has a third and one honest signers, and they face over a third of D. So no certificate is made later than 2*T* after D's honest members can be reached.
 
-### The source
+### First design: the source
 
 Each member has one record for each destination for which it holds mail without a receipt. That replaces all state of retries that is now kept for each outbox.
 
@@ -76,7 +110,7 @@ These rules look like details. The model breaks the 30 s without any one of the 
 If no `Darkness` can be had, the members take their turns as they do today. That is so if all of D's neighbours are dark too, if a relay drops the probe, or if D has lost its quorum but most members still answer.
 A leader whose probe gets no answer repeats it wide, as its search does now. So the new part can fail only by being as dear as the old.
 
-### The 30 s
+### First design: the 30 s
 
 | After the healing, with a hostile leader | Seconds |
 |---|---|
@@ -92,7 +126,7 @@ Without an outage there is no certificate, and the 5 s for neglect take the plac
 With an honest leader, the newest certificate is at most 3*T* old at the healing, and N signs for up to 2*T* more. So the leader has at least 5*T* to itself.
 If its backlog takes longer, members join at two or three in a *T*, as their turns come. Load lengthens *T*, and so that time.
 
-### What goes
+### First design: what goes
 
 | Now | Then |
 |---|---|
@@ -107,7 +141,7 @@ If its backlog takes longer, members join at two or three in a *T*, as their tur
 The turn's timer stays, and so do `widenSearches`, `confirm` and the relays' budget for wide packets: a turn without an excuse needs them. `keepCertificate` stays.
 The design adds one round, one timer at N, and the messages `Nonce`, `Excuses`, `AskDark` and `DarkVote`.
 
-### What it should cost
+### First design: what it should cost
 
 For one source of 25 and one dark section seven hops away, in a second. A narrow question takes 14 frames there and back. One of the widest takes over a thousand.
 
@@ -158,15 +192,9 @@ Rotating partners seem fairer, but two holders on either side of a lap's end the
 ## What the model leaves out
 
 - Sections have four seats, and all the same number. The seconds above scale its terms, and are not searched.
-- An honest search succeeds in one tick once the outage is over. Today's [limit with many dark sections](bugs/DN1.md) therefore stays, for turns without an excuse.
+- An honest search succeeds in one tick once the outage is over. The [cost of many dark sections](bugs/DN1.md) therefore stays, for turns without an excuse.
 - A nonce is only the time at which it was drawn. The Merkle paths, and the trail to N's key, are taken as sound.
 - No key changes, and the round that certifies a backlog again is part of a parcel's tick.
 - An honest leader renews its certificate in every tick, and holds all the mail. What it lacks waits for a holder's turn.
 - Nothing costs CPU. Whether the healing becomes cheap is for the simulator to show, with `make heal` and a partition of 300 machines.
 - Mail that is not yet accepted is its client's to send again, and clients' questions during an outage are another matter.
-
-## An order of building
-
-1. The record for each destination, and `Manifest` with one round at each end. This needs no new trust, and removes the budgets.
-2. The lap of 10*T*.
-3. `Darkness`, and skipping. Give the lab's hostile leader the model's moves first: hoarding, showing to some, and serving some streams.
