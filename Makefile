@@ -126,6 +126,7 @@ closing: ## Keep two small sections full for 90 simulated days (half an hour)
 campaign: ## Run 10,000 simulator seeds, and the scenarios at full size (about 16 hours of CPU)
 	go run ./cmd/lanternet-lab sim --seeds 1-10000
 	go run ./cmd/lanternet-lab sim --users --seeds 1-1000
+	go run ./cmd/lanternet-lab sim --jobs --seeds 1-200
 	go test -v ./internal/protocol/core -long
 	go test -v -timeout 2h ./internal/lab/sim -long
 
@@ -171,9 +172,9 @@ outsider: build ## Check the promises with a client that shares no code with the
 devices: ## Run examples/devices with 2,000 devices, and measure their gateway (4 minutes, 3 cores)
 	go test -v -count=1 -timeout 0 ./internal/livetest -run TestDevicesReport -devices 2000
 
-interfaces: clients/typescript/node_modules ## Time sending and reading through each client, the commands and the gateway (15 minutes); ONLY=name picks some
+interfaces: clients/typescript/node_modules ## Time sending, reading and workers through each client, the commands and the gateway (20 minutes); ONLY=name picks some
 	cd clients/typescript && npm run build
-	go test -timeout 0 -run '^$$' -bench 'Interfaces/$(ONLY)' -benchtime 1x ./internal/livetest
+	go test -timeout 0 -run '^$$' -bench '(Interfaces|Workers)/$(ONLY)' -benchtime 1x ./internal/livetest
 
 full-disks: ## Fill small file systems under real nodes, and stall one (4 minutes, root)
 	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks|DeviceStalls'

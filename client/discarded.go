@@ -47,7 +47,8 @@ func (d *discarding) note(unread *call.Unread) {
 
 // report tells the application what has gone. A member may list any head, so a quorum says where that ends.
 func (d *discarding) report(ctx context.Context, c *Client) error {
-	if c.config.Discarded == nil {
+	q := c.working.Load()
+	if c.config.Discarded == nil && q == nil {
 		return nil
 	}
 	d.mu.Lock()
@@ -60,7 +61,10 @@ func (d *discarding) report(ctx context.Context, c *Client) error {
 			spans = append(spans, Span{stream, after[stream], to})
 		}
 	}
-	if len(spans) > 0 {
+	if q != nil {
+		q.forget(ends)
+	}
+	if len(spans) > 0 && c.config.Discarded != nil {
 		c.config.Discarded(spans)
 	}
 	return err

@@ -39,3 +39,6 @@ func (c *Client) PingNamed(ctx context.Context, url string) error {
 	_, err := askOnce(ctx, c.driver.reach(c.driver.home, chain.Contact{API: url}), call.Ping{})
 	return err
 }
+
+// SetRoom replaces the bound on a queue's memory. Call it before Run.
+func (q *WorkQueue) SetRoom(jobs int64) { q.room = jobs * (clientcore.JobOverhead + 2) }

@@ -82,7 +82,12 @@ func (c *Config) spoolDir() string {
 }
 
 // ID names the letter. It is also the hash in its receipt, and the Answers of its replies.
-func (l *Letter) ID() quorum.Hash { return l.Position.Hash }
+func (l *Letter) ID() quorum.Hash {
+	if l.isCopy {
+		return l.Origin.ID
+	}
+	return l.Position.Hash
+}
 
 // Content returns a new reader of the letter's content, whether that is in Payload or on disk.
 func (l *Letter) Content() *io.SectionReader {

@@ -21,6 +21,8 @@ var migrations = []migration{
 	// The next adds envelopes and files. An earlier client would take a file's parts for letters, and never finish it.
 	func(*boltfile.Bucket, string) error { return nil },
 	sumCopies,
+	// Format 5 adds groups to envelopes, which an earlier client cannot decode, and the records of a work queue.
+	func(*boltfile.Bucket, string) error { return nil },
 }
 
 // sumCopies makes format 4, in which a file's record has the hashes of its parts, once its copy has been whole.

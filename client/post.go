@@ -45,7 +45,7 @@ func (sd *sender) queuePost(ctx context.Context, to Identity, e mail.Envelope, c
 	}
 	p := &post{c: c, to: to, opening: Opening{Salt: newSalt(), Envelope: &e}}
 	p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
-	if !c.config.Raw {
+	if !c.config.Raw || e.Origin != (mail.Origin{}) { // a copy of a job is as secret as the job
 		p.opening.Seed = new(postSeed(c.config.Network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
 	sending, err := p.start(ctx, steadyfile.Reader(content))

@@ -12,9 +12,12 @@ func (c *Client) Allows(ctx context.Context, letter Letter) (bool, error) {
 	if !letter.isFor(c) {
 		return false, errForeignLetter
 	}
-	t, allowed := c.newTask(), new(bool)
+	t, allowed, stream := c.newTask(), new(bool), letter.Message.Stream
+	if letter.isCopy {
+		stream.Sender = letter.Origin.From // rules are by sender, so any stream will do
+	}
 	err := t.run(ctx, clientcore.Allows{
-		Task: &t.Task, Identity: &c.identity, Stream: letter.Message.Stream, Number: letter.Position.Number, Allowed: allowed,
+		Task: &t.Task, Identity: &c.identity, Stream: stream, Number: letter.Position.Number, Allowed: allowed,
 	})
 	return err == nil && *allowed, err
 }

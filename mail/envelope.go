@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -19,6 +20,9 @@ const (
 	// PartSize is how much of any larger content each message holds. A leader sends each message to its whole
 	// section while other mail waits, so a part is half of what would fit.
 	PartSize = 32_000
+
+	// MaxGroup is the size of the longest name of a group.
+	MaxGroup = 128
 
 	maxEnvelopeText = 255
 	// envelopeMark starts every plaintext that has an envelope, and its version follows.
@@ -46,6 +50,31 @@ type Envelope struct {
 	Confirm bool `json:"confirm,omitempty"`
 	// Size is that of the content, in bytes.
 	Size int64 `json:"size,omitempty"`
+	// Group frees the letter from its sender's other groups in a work queue. Each group keeps its order.
+	Group string `json:"group,omitempty"`
+	// Origin is set by a work queue, in its copy of a dead job. A reader clears one that anybody else has set.
+	Origin Origin `json:"-"`
+}
+
+// The flags of an envelope.
+const (
+	asksConfirmation = 1 << iota
+	hasGroup
+	hasOrigin
+	allFlags = 1<<iota - 1
+)
+
+func (e *Envelope) flags() (flags uint8) {
+	if e.Confirm {
+		flags |= asksConfirmation
+	}
+	if e.Group != "" {
+		flags |= hasGroup
+	}
+	if e.Origin != (Origin{}) {
+		flags |= hasOrigin
+	}
+	return flags
 }
 
 // Code implements the canonical encoding.
@@ -64,8 +93,24 @@ func (e *Envelope) Code(c *wire.Coder) {
 		e.Answers = *answers
 	}
 	codeTimeOrZero(c, &e.Deadline)
-	c.Bool(&e.Confirm)
+	flags := e.flags()
+	wire.Small(c, &flags, allFlags)
+	if c.Reading() {
+		e.Confirm = flags&asksConfirmation != 0
+	}
 	wire.Small(c, &e.Size, MaxFile)
+	if flags&hasGroup != 0 {
+		c.String(&e.Group, MaxGroup)
+		c.Require(e.Group != "" && isGroup(e.Group), "a group is empty, or not text")
+	}
+	if flags&hasOrigin != 0 {
+		e.Origin.Code(c)
+	}
+}
+
+// isGroup leaves out NUL, which a command's environment cannot hold.
+func isGroup(text string) bool {
+	return len(text) <= MaxGroup && utf8.ValidString(text) && !strings.Contains(text, "\x00")
 }
 
 func codeTimeOrZero(c *wire.Coder, t *time.Time) {
@@ -81,6 +126,12 @@ func (e *Envelope) Check() error {
 		if len(text) > maxEnvelopeText || !utf8.ValidString(text) {
 			return fmt.Errorf("a type or a name is at most %d bytes of UTF-8, unlike %.40q", maxEnvelopeText, text)
 		}
+	}
+	if !isGroup(e.Group) {
+		return fmt.Errorf("a group is at most %d bytes of UTF-8 without NUL, unlike %.40q", MaxGroup, e.Group)
+	}
+	if e.Origin != (Origin{}) && !e.Origin.isSound() {
+		return errors.New("only a work queue sets an origin")
 	}
 	for _, t := range []time.Time{e.Sent, e.Deadline} {
 		if !t.IsZero() && (t.UnixMilli() <= 0 || t.UnixMilli() > wire.LastMillisecond) {

@@ -48,6 +48,7 @@ func simCommand() *cobra.Command {
 					return fmt.Errorf("--seeds %s: want a range such as 1-100", seeds)
 				}
 			}
+			draw.Users = draw.Users || draw.Jobs
 			known := sim.Faults()
 			if draw.Overload {
 				known = sim.Triggers()
@@ -88,6 +89,7 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
 	flags.BoolVar(&draw.Overload, "overload", false, "overload shared hosts by "+strings.Join(sim.Triggers(), ", ")+", and demand that the network drains afterwards")
 	flags.BoolVar(&draw.Turmoil, "turmoil", false, "draw small networks that split and merge under dense faults, with clients that are restarted, restored and wiped")
+	flags.BoolVar(&draw.Jobs, "jobs", false, "like --users, but the clients send jobs to a work queue")
 	flags.BoolVar(&draw.Users, "users", false, "draw clients with devices, files, rules and stamps, and the faults "+
 		strings.Join(sim.ClientFaults(), ", "))
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds to run at a time")

@@ -38,7 +38,7 @@ type gatewayRun struct {
 	*home
 	listen, tokenFile, webhook string
 	secretFile, othersFile     string
-	workers                    int
+	workers, attempts          int
 	salvage, leases            bool
 	confirmAll                 bool
 	keyLog                     uint8
@@ -65,7 +65,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 	f.StringVar(&g.secretFile, "webhook-secret-file", "", "`file` with the whsec_ secret that signs the webhook's calls")
 	// N workers take up to N times as many letters a second. It is 1 because a webhook may rely on one call at a time.
 	// Raise it for any that does not. See journal/gateway-services.md.
-	f.IntVar(&g.workers, "workers", 1, "`number` of calls that the webhook gets at once, each for another sender")
+	f.IntVar(&g.workers, "workers", 1, "`number` of calls that the webhook gets at once, each for another sender or group")
+	attemptsFlag(cmd, &g.attempts)
 	// Leases let many workers share an inbox. They are off because they take the event stream's place.
 	// Turn them on for workers that serve no HTTP. See journal/gateway-services.md.
 	f.BoolVar(&g.leases, "leases", false, "let workers share the mail, by POST /v1/leases")
@@ -108,10 +109,13 @@ func (g *gatewayRun) configureMail(config *gateway.Config) error {
 		return fail(exitUsage, errors.New("mail goes only one way"), "give either --webhook or --leases")
 	case g.webhook == "" && (g.workers != 1 || g.secretFile != ""):
 		return fail(exitUsage, errors.New("--workers and --webhook-secret-file are for a webhook"), "give --webhook too")
+	case g.attempts != 0 && g.webhook == "" && !g.leases:
+		return fail(exitUsage, errors.New("--attempts is for a webhook or leases"), "give --webhook or --leases too")
 	case g.workers < 1 || g.workers > gateway.MaxWorkers:
 		return fail(exitUsage, fmt.Errorf("--workers is %d", g.workers), "give 1 to %d", gateway.MaxWorkers)
 	}
 	config.Webhook, config.Workers, config.Leases = g.webhook, g.workers, g.leases
+	config.Attempts = g.attempts
 	if g.secretFile == "" {
 		return nil
 	}

@@ -96,6 +96,12 @@ func remarks(r *letterResult) (text string) {
 	if r.Lapsed {
 		text += fmt.Sprintf(" (lapsed at %s)", minute(r.Deadline))
 	}
+	if r.Group != "" {
+		text += fmt.Sprintf(" (group %q)", r.Group)
+	}
+	if r.Dead != nil && r.Dead.ID != r.ID {
+		text += fmt.Sprintf(" (a dead job from %v, retried)", r.Dead.From)
+	}
 	if r.Answers != (quorum.Hash{}) {
 		text += fmt.Sprintf(" (answers %.8s)", r.Answers)
 	}

@@ -30,6 +30,7 @@ type batched struct {
 	Answers  *quorum.Hash `json:"answers"`
 	Deadline *time.Time   `json:"deadline"`
 	Confirm  *bool        `json:"confirm"`
+	Group    *string      `json:"group"`
 }
 
 // result is what a POST of one message of a batch would have been answered.
@@ -69,7 +70,7 @@ func (b *batched) record(large bodies) (r *record, err error) {
 	var found bool
 	envelope := &mail.Envelope{
 		Type: given(b.Type, &found), Name: given(b.Name, &found), Answers: given(b.Answers, &found),
-		Deadline: given(b.Deadline, &found), Confirm: given(b.Confirm, &found),
+		Deadline: given(b.Deadline, &found), Confirm: given(b.Confirm, &found), Group: given(b.Group, &found),
 	}
 	if found {
 		if err := envelope.Check(); err != nil {

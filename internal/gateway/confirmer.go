@@ -13,8 +13,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// confirmer sends the gateway's confirmations. It has a client of its own, from the first one on, since each message
-// of the main client has a key, and strangers must not be able to use up the room for those.
+// confirmer sends the gateway's confirmations. It has a client of its own, which also sends copies of dead jobs. Each
+// message of the main client has a key, and strangers must not be able to use up the room for those.
 // Its records are in the journal's file, so a backup that has a letter's acknowledgement has its confirmation too.
 type confirmer struct {
 	config client.Config
@@ -31,7 +31,7 @@ func (g *Gateway) startConfirmer() error {
 	main := &g.config.Client
 	dir := filepath.Join(main.Dir, "confirmations")
 	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log,
-		Beside: g.client, Dir: dir, DB: g.journal.db.Lend(), Slot: 1}
+		Beside: g.client, Dir: dir, DB: g.journal.db.Lend(), Slot: 1, FilesOnDisk: true}
 	g.confirmer.all, g.confirmer.opened = g.config.ConfirmAll, make(chan struct{})
 	hasRun, err := g.journal.hasConfirmer()
 	if err == nil && (hasRun || exists(dir)) { // before format 7 its records were in the directory

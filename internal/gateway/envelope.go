@@ -27,14 +27,14 @@ import (
 )
 
 // envelopeParameters each give a message an envelope, with which its content may be a whole file.
-var envelopeParameters = []string{"type", "name", "answers", "deadline", "confirm"}
+var envelopeParameters = []string{"type", "name", "answers", "deadline", "confirm", "group"}
 
 // readEnvelope returns the envelope that a query asks for, or nil.
 func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 	if !slices.ContainsFunc(envelopeParameters, query.Has) {
 		return nil, nil
 	}
-	e = &mail.Envelope{Type: restorePlus(query.Get("type")), Name: query.Get("name")}
+	e = &mail.Envelope{Type: restorePlus(query.Get("type")), Name: query.Get("name"), Group: query.Get("group")}
 	if query.Has("answers") && e.Answers.UnmarshalText([]byte(query.Get("answers"))) != nil {
 		return nil, badRequest("answers is not the ID of a message, which has 64 hexadecimal digits")
 	}

@@ -29,11 +29,23 @@ type Event struct {
 	Unchecked bool            `json:"unchecked,omitempty"` // it may be a repeat, or out of order
 	Encrypted bool            `json:"encrypted"`
 	mail.Envelope
+	Attempt    int       `json:"attempt,omitempty"` // if the letter is a job that is lent
+	Dead       *Death    `json:"dead,omitempty"`    // if it is on the dead list, or has been
 	Lapsed     bool      `json:"lapsed,omitempty"`
 	Incomplete bool      `json:"incomplete,omitempty"`
 	Confirmed  time.Time `json:"confirmed,omitzero"` // if the letter is a confirmation
 	Payload    []byte    `json:"payload,omitzero"`   // nil for a file that is on disk
 	Text       string    `json:"text,omitempty"`     // the payload again, if it is UTF-8
+}
+
+// Death is a job's latest. It names the job, since a reader that is no queue gets a retried job from its own identity.
+type Death struct {
+	ID       quorum.Hash     `json:"id"`
+	From     client.Identity `json:"from"`
+	At       time.Time       `json:"at"`
+	Attempts int             `json:"attempts"`
+	Reason   string          `json:"reason,omitempty"`
+	Times    int             `json:"times"`
 }
 
 // EventOf describes a letter at the time when it is handed out.
@@ -43,6 +55,9 @@ func EventOf(l *client.Letter, now time.Time) Event {
 		Number: l.Message.Stream.OriginalPosition(l.Position).Number,
 		Missed: l.Missed, Lost: l.Lost, Late: l.Late, Unchecked: l.Unchecked, Encrypted: l.Encrypted,
 		Envelope: l.Envelope, Lapsed: l.Lapsed(now), Incomplete: l.Incomplete,
+	}
+	if o := l.Origin; o != (mail.Origin{}) {
+		e.Dead = &Death{o.ID, client.Identity(o.From), o.Died, o.Attempts, o.Reason, o.Deaths}
 	}
 	if l.Confirmation != nil {
 		e.Confirmed = l.Confirmation.Time
@@ -58,7 +73,14 @@ func EventOf(l *client.Letter, now time.Time) Event {
 
 // encodeLetter returns a letter's event as JSON, and the size of that. A file is read from disk as the JSON is.
 func encodeLetter(letter *client.Letter, now time.Time) (io.Reader, int64, error) {
+	return encodeJob(&client.Job{Letter: *letter}, now)
+}
+
+// encodeJob is encodeLetter with the job's attempt.
+func encodeJob(job *client.Job, now time.Time) (io.Reader, int64, error) {
+	letter := &job.Letter
 	e := EventOf(letter, now)
+	e.Attempt = job.Attempt
 	encoded, err := json.Marshal(e)
 	if err != nil || e.Payload != nil {
 		return bytes.NewReader(encoded), int64(len(encoded)), err

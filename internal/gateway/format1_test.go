@@ -96,9 +96,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 9) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 10) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 9, and this build reads 1 to 8") {
+	if err == nil || !strings.Contains(err.Error(), "has format 10, and this build reads 1 to 9") {
 		t.Error(err)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 func TestAFullBacklogTakesLittleMoreThanItsSize(t *testing.T) {
 	BoundGarbage(t.Context())
-	held := make([]byte, maxHeld)
+	held := make([]byte, 256<<20)
 	defer runtime.KeepAlive(held)
 	var stats runtime.MemStats
 	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); {

@@ -196,7 +196,7 @@ func TestAWebhookTakesALetterOnlyWithSuccess(t *testing.T) {
 	defer server.Close()
 	for path, taken := range map[string]bool{"/taken": true, "/moved": false, "/missing": false} {
 		hook := newWebhook(&Config{Webhook: server.URL + path})
-		if err := hook.call(t.Context(), new(client.Letter)); (err == nil) != taken {
+		if err := hook.call(t.Context(), new(client.Job)); (err == nil) != taken {
 			t.Errorf("%s: %v", path, err)
 		}
 	}

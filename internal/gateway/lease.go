@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,8 +16,8 @@ import (
 	"github.com/lanternet/lanternet/client"
 )
 
-// A lease is a webhook's call turned round: the backlog offers each sender's first letter, and a worker fetches it.
-// Leases are only in memory. After a restart every letter that was not taken is offered again.
+// A lease is a job that a worker has fetched, for a term. Leases are only in memory. After a restart every job that
+// was not finished is lent again.
 
 const (
 	// MaxWorkers bounds the letters that are with the program at once, by webhook or by lease.
@@ -27,93 +29,119 @@ const (
 )
 
 var (
-	errLeaseEnded = errors.New("its lease has ended")
-	errNoLease    = problem{errors.New("no such lease: if its message was not taken, it comes again"), http.StatusNotFound}
+	errRunOut    = errors.New("its lease has run out")
+	errGivenBack = errors.New("its worker has given it back")
+	errBuried    = errors.New("its worker has given it up")
+	errNoLease   = problem{errors.New("no such lease: if its message was not taken, it comes again"), http.StatusNotFound}
 )
 
-// lease is one letter that is with one worker. Its fate is decided in one place, lessor.lend.
+// lease is one job that is with one worker.
 type lease struct {
 	id     string
-	letter *client.Letter
-	renew  chan time.Duration
-	finish chan chan<- error // is given where to say that the acknowledgement is saved
-	ended  chan struct{}
-	sent   chan struct{} // has an element if more of the response that carries the lease has left
+	job    *client.Job
+	expiry *time.Timer
 }
 
-// lessor lends letters to workers.
+// lessor has the leases. Whoever claims one decides its job's fate.
 type lessor struct {
-	offered chan *lease
-	leases  sync.Map // of *lease by ID
+	failed func(*client.Job, error) // is told of each job that comes back
+
+	mu     sync.Mutex
+	leases map[string]*lease
 }
 
-// lend waits for a worker, and then for the lease to end. It calls take if the worker has finished in time.
-func (d *lessor) lend(ctx context.Context, letter *client.Letter, take func() error) error {
-	l := &lease{
-		id: rand.Text(), letter: letter, renew: make(chan time.Duration), finish: make(chan chan<- error),
-		ended: make(chan struct{}), sent: make(chan struct{}, 1),
+func (d *lessor) lend(jobs []*client.Job, term time.Duration) (leases []*lease) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.leases == nil {
+		d.leases = map[string]*lease{}
 	}
-	d.leases.Store(l.id, l)
-	defer d.leases.Delete(l.id)
-	defer close(l.ended)
-	var term time.Duration
-	var expiry <-chan time.Time
-	for offered := d.offered; ; {
-		select {
-		case offered <- l:
-			offered = nil
-		case term = <-l.renew:
-			if term == 0 {
-				return errLeaseEnded
-			}
-			expiry = time.After(term)
-		case <-l.sent:
-			expiry = time.After(term)
-		case saved := <-l.finish:
-			err := take()
-			saved <- err
-			return err
-		case <-expiry:
-			return errLeaseEnded
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// borrow waits for a letter until ctx ends, and adds those that are ready too, up to a limit.
-func (d *lessor) borrow(ctx context.Context, limit int, term time.Duration) (leases []*lease) {
-	for len(leases) < limit {
-		var l *lease
-		select {
-		case l = <-d.offered:
-		default:
-			if len(leases) > 0 {
-				return leases
-			}
-			select {
-			case l = <-d.offered:
-			case <-ctx.Done():
-				return nil
-			}
-		}
-		if l.setTerm(term) == nil {
-			leases = append(leases, l)
-		}
+	for _, job := range jobs {
+		l := &lease{id: rand.Text(), job: job}
+		l.expiry = time.AfterFunc(term, func() { _ = d.giveBack(l.id, client.Backoff, errRunOut) }) // or it is claimed
+		d.leases[l.id], leases = l, append(leases, l)
 	}
 	return leases
 }
 
-func (l *lease) setTerm(term time.Duration) error {
-	select {
-	case l.renew <- term:
-		return nil
-	case <-l.ended:
-		return errNoLease
+// claim ends a lease, and returns its job unless that has been discarded.
+func (d *lessor) claim(id string) (*client.Job, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := d.leases[id]
+	if l == nil {
+		return nil, errNoLease
 	}
+	l.expiry.Stop()
+	delete(d.leases, id)
+	if errors.Is(context.Cause(l.job.Context()), client.ErrJobEnded) {
+		return nil, errNoLease
+	}
+	return l.job, nil
 }
 
-func (g *Gateway) serveLeases(w http.ResponseWriter, r *http.Request) error {
+// renew starts a lease's term again.
+func (d *lessor) renew(id string, term time.Duration) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := d.leases[id]
+	if l == nil || l.job.Context().Err() != nil || !l.expiry.Stop() {
+		return errNoLease
+	}
+	l.expiry.Reset(term)
+	return nil
+}
+
+func (d *lessor) giveBack(id string, delay time.Duration, reason error) error {
+	job, err := d.claim(id)
+	if err != nil {
+		return err
+	}
+	if !errors.Is(reason, client.ErrNotAttempted) {
+		d.failed(job, reason)
+	}
+	return asLeaseError(job.GiveBack(delay, reason))
+}
+
+// recall ends all leases, through no fault of their jobs.
+func (d *lessor) recall() {
+	d.mu.Lock()
+	ids := slices.Collect(maps.Keys(d.leases))
+	d.mu.Unlock()
+	var saving sync.WaitGroup // so that they share their syncs
+	for _, id := range ids {
+		saving.Go(func() { _ = d.giveBack(id, 0, client.ErrNotAttempted) }) // it may have ended already
+	}
+	saving.Wait()
+}
+
+func asLeaseError(err error) error {
+	if errors.Is(err, client.ErrJobEnded) {
+		return errNoLease
+	}
+	return err
+}
+
+// borrow waits for a job until ctx ends, and adds those that are ready too, up to a limit.
+func (d *dispatcher) borrow(ctx context.Context, limit int, term time.Duration) ([]*lease, error) {
+	listed, cancel, err := d.g.reading.whileListed(ctx)
+	if err != nil {
+		return nil, nil // the wait is over
+	}
+	defer cancel()
+	jobs, err := d.queue.Take(listed, limit)
+	if err != nil && listed.Err() == nil {
+		return nil, err
+	}
+	leases := d.lessor.lend(jobs, term)
+	if errors.Is(context.Cause(listed), client.ErrUnlisted) {
+		d.lessor.recall()
+		return nil, nil
+	}
+	return leases, nil
+}
+
+func (d *dispatcher) serveLeases(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel, err := waiting(r)
 	if err != nil {
 		return err
@@ -127,19 +155,21 @@ func (g *Gateway) serveLeases(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !g.config.Leases {
+	if !d.g.config.Leases {
 		return problem{errors.New("start the gateway with --leases"), http.StatusConflict}
 	}
-	leases := g.lessor.borrow(ctx, limit, time.Duration(seconds)*time.Second)
-	if len(leases) == 0 {
-		if _, err := g.startReading(r.Context()); err != nil { // a gateway that is not listed must not seem idle
-			return err
-		}
+	term := time.Duration(seconds) * time.Second
+	leases, err := d.borrow(ctx, limit, term)
+	if err == nil && len(leases) == 0 {
+		_, err = d.g.startReading(r.Context()) // a gateway that is not listed must not seem idle
+	}
+	if err != nil {
+		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
-	if writeLeases(&leaseWriter{w, leases, time.Now()}, leases) != nil {
+	if cmp.Or(r.Context().Err(), writeLeases(&leaseWriter{w, &d.lessor, leases, term, time.Now()}, leases)) != nil {
 		for _, l := range leases {
-			_ = l.setTerm(0) // it may have ended already
+			_ = d.lessor.giveBack(l.id, client.Backoff, client.ErrNotAttempted) // it may have ended already
 		}
 		panic(http.ErrAbortHandler)
 	}
@@ -150,7 +180,9 @@ func (g *Gateway) serveLeases(w http.ResponseWriter, r *http.Request) error {
 // the leases after one term.
 type leaseWriter struct {
 	response  io.Writer
+	lessor    *lessor
 	leases    []*lease
+	term      time.Duration
 	restarted time.Time
 }
 
@@ -166,7 +198,7 @@ func (w *leaseWriter) Write(p []byte) (written int, err error) {
 		}
 		w.restarted = time.Now()
 		for _, l := range w.leases {
-			signal(l.sent)
+			_ = w.lessor.renew(l.id, w.term) // it may have run out
 		}
 	}
 	return written, nil
@@ -175,7 +207,7 @@ func (w *leaseWriter) Write(p []byte) (written int, err error) {
 func writeLeases(w io.Writer, leases []*lease) error {
 	fmt.Fprint(w, "[")
 	for i, l := range leases {
-		event, _, err := encodeLetter(l.letter, time.Now())
+		event, _, err := encodeJob(l.job, time.Now())
 		if err != nil {
 			return err
 		}
@@ -192,35 +224,71 @@ func writeLeases(w io.Writer, leases []*lease) error {
 	return err
 }
 
-// aboutLease serves a call that does something about the lease in its path.
-func (g *Gateway) aboutLease(do func(*lease, *http.Request) error) route {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		l, ok := g.lessor.leases.Load(r.PathValue("lease"))
-		if !ok {
-			return errNoLease
-		}
-		if err := do(l.(*lease), r); err != nil {
-			return err
-		}
-		w.WriteHeader(http.StatusNoContent)
-		return nil
+// reasonIn returns the reason that a worker gives, or else the usual one.
+func reasonIn(r *http.Request, usual error) error {
+	if reason := r.URL.Query().Get("reason"); reason != "" {
+		return errors.New(reason)
 	}
+	return usual
 }
 
-func renewLease(l *lease, r *http.Request) error {
+func (d *lessor) serveRenew(w http.ResponseWriter, r *http.Request) error {
 	seconds, err := numberIn(r, "for", defaultLease, 0, maxLease)
 	if err != nil {
 		return err
 	}
-	return l.setTerm(time.Duration(seconds) * time.Second)
+	delaySeconds, err := numberIn(r, "delay", 0, 0, int(client.MaxDelay.Seconds()))
+	if err != nil {
+		return err
+	}
+	id, query := r.PathValue("lease"), r.URL.Query()
+	switch {
+	case seconds > 0 && (query.Has("delay") || query.Has("reason")):
+		err = badRequest("a delay and a reason are for a message that is given back, with for=0")
+	case seconds > 0:
+		err = d.renew(id, time.Duration(seconds)*time.Second)
+	case query.Has("delay"):
+		err = d.giveBack(id, time.Duration(delaySeconds)*time.Second, reasonIn(r, errGivenBack))
+	default:
+		err = d.giveBack(id, client.Backoff, reasonIn(r, errGivenBack))
+	}
+	return noContent(w, err)
 }
 
-func finishLease(l *lease, _ *http.Request) error {
-	saved := make(chan error)
-	select {
-	case l.finish <- saved:
-		return <-saved
-	case <-l.ended:
-		return errNoLease
+func noContent(w http.ResponseWriter, err error) error {
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
 	}
+	return err
+}
+
+func (d *dispatcher) serveFinish(w http.ResponseWriter, r *http.Request) error {
+	job, err := d.lessor.claim(r.PathValue("lease"))
+	if err != nil {
+		return err
+	}
+	return noContent(w, asLeaseError(d.finish(job)))
+}
+
+// serveBury answers 204 once the dead list has the job, and 202 if only the gateway knows when the wait is over.
+func (d *lessor) serveBury(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel, err := waiting(r)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	job, err := d.claim(r.PathValue("lease"))
+	if err != nil {
+		return err
+	}
+	reason := reasonIn(r, errBuried)
+	switch err = job.Bury(ctx, reason); {
+	case errors.Is(err, client.ErrCannotDie):
+		d.failed(job, reason)
+		return problem{errors.Join(err, job.GiveBack(client.Backoff, reason)), http.StatusConflict}
+	case errors.Is(err, errNoReceiptYet):
+		w.WriteHeader(http.StatusAccepted)
+		return nil
+	}
+	return noContent(w, asLeaseError(err))
 }

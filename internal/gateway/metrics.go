@@ -15,6 +15,7 @@ type metrics struct {
 	requests      *prometheus.HistogramVec
 	pending, held prometheus.Gauge
 	taken, failed prometheus.Counter
+	died          prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -34,6 +35,9 @@ func newMetrics() *metrics {
 		}),
 		taken: own.NewCounter(prometheus.CounterOpts{
 			Name: "taken_letters_total", Help: "Messages that the program has taken.",
+		}),
+		died: own.NewCounter(prometheus.CounterOpts{
+			Name: "dead_letters_total", Help: "Messages that have gone to the dead list.",
 		}),
 		failed: own.NewCounter(prometheus.CounterOpts{
 			Name: "failed_offers_total", Help: "Times that the program was offered a message, and did not take it.",

@@ -72,10 +72,11 @@ paths:
         - {name: answers, in: query, description: The message that this answers., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: deadline, in: query, description: When the message lapses., schema: {type: string, format: date-time}}
         - {name: confirm, in: query, description: Asks for the recipient's confirmation., schema: {type: boolean}}
+        - {name: group, in: query, description: "The recipient's workers keep the order only within a group.", schema: {type: string, maxLength: 128}}
       requestBody:
         description: >-
           The content, of up to 65,484 bytes once a Content-Encoding of gzip or deflate is undone, or of up to 64 MiB with
-          any of the last five parameters. It is encrypted to the recipient byte for byte. No header is passed on.
+          any of the last six parameters. It is encrypted to the recipient byte for byte. No header is passed on.
         content: {application/octet-stream: {}}
       responses:
         "200": {$ref: "#/components/responses/Delivered"}
@@ -114,6 +115,7 @@ paths:
                   answers: {$ref: "#/components/schemas/Hash"}
                   deadline: {type: string, format: date-time}
                   confirm: {type: boolean}
+                  group: {type: string, maxLength: 128}
       responses:
         "200":
           description: For each message in turn, the status and the answer that a single POST would have had.
@@ -232,7 +234,7 @@ paths:
   /v1/leases:
     post:
       operationId: lease
-      summary: Borrow the next message of up to `max` senders. Nobody gets their other messages meanwhile.
+      summary: Borrow the next message of up to `max` groups. A sender's messages without a group are one group.
       parameters:
         - {name: max, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
         - {name: for, in: query, description: "Seconds from the response's last write, so its time in socket buffers counts.", schema: {type: integer, minimum: 1, maximum: 3600, default: 30}}
@@ -254,9 +256,11 @@ paths:
       - {name: lease, in: path, required: true, schema: {type: string}}
     put:
       operationId: renew
-      summary: Make a lease end so many seconds from now. With 0 the message is given back.
+      summary: Make a lease end so many seconds from now. With 0 the message is given back, and after its last attempt it goes to the dead list.
       parameters:
         - {name: for, in: query, schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
+        - {name: delay, in: query, description: "With for=0: seconds until it is lent again. By default that doubles from 0.1 to 30.", schema: {type: integer, minimum: 0, maximum: 86400}}
+        - $ref: "#/components/parameters/reason"
       responses:
         "204": {description: It is done.}
         "404": {$ref: "#/components/responses/Error", description: The lease has ended.}
@@ -266,6 +270,68 @@ paths:
       responses:
         "204": {description: The gateway has saved the acknowledgement.}
         "404": {$ref: "#/components/responses/Error", description: "The lease has ended. If its message was not taken, it comes again."}
+  /v1/leases/{lease}/dead:
+    post:
+      operationId: bury
+      summary: Send the message to the dead list at once. It is not confirmed.
+      parameters:
+        - {name: lease, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/reason"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "202": {description: "The gateway has saved that, and goes on. If its state is lost first, the message comes again."}
+        "204": {description: The dead list has the message.}
+        "404": {$ref: "#/components/responses/Error", description: The lease has ended.}
+        "409": {$ref: "#/components/responses/Error", description: "The message is salvaged or `incomplete`, and has been given back."}
+  /v1/dead:
+    get:
+      operationId: deadList
+      summary: The identity's dead messages, oldest first. Those of over 64,000 bytes may lack their payload.
+      responses:
+        "200": {description: The messages., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Letter"}}}}}
+        "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
+    delete:
+      operationId: emptyDeadList
+      summary: Drop all dead messages for good.
+      responses:
+        "204": {description: It is done.}
+        "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
+  /v1/dead/retry:
+    post:
+      operationId: retryDeadList
+      summary: Retry all dead messages, oldest first.
+      responses:
+        "200":
+          description: They are back in the mailbox.
+          content: {application/json: {schema: {type: object, required: [retried], properties: {retried: {type: integer}}}}}
+        "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
+  /v1/dead/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      operationId: deadLetter
+      summary: One dead message, whole.
+      responses:
+        "200": {description: The message., content: {application/json: {schema: {$ref: "#/components/schemas/Letter"}}}}
+        "404": {$ref: "#/components/responses/Error", description: The list has no such message.}
+        "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
+    delete:
+      operationId: removeDeadLetter
+      summary: Drop one dead message for good.
+      responses:
+        "204": {description: It is done.}
+        "404": {$ref: "#/components/responses/Error", description: The list has no such message.}
+        "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
+  /v1/dead/{id}/retry:
+    post:
+      operationId: retryDeadLetter
+      summary: Put a dead message at the end of its group, with its ID and new attempts. After no answer or a 503 it may be both there and on the list.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "204": {description: It is back in the mailbox.}
+        "404": {$ref: "#/components/responses/Error", description: The list has no such message.}
+        "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
   /v1/senders:
     get:
       operationId: senders
@@ -329,7 +395,7 @@ webhooks:
     post:
       operationId: letter
       summary: A message, for a gateway that was started with --webhook.
-      description: Up to --workers messages come at a time, each from another sender. Each is repeated until it is taken, and holds up only its own sender's later ones.
+      description: Up to --workers messages come at a time, each from another sender or group. Each is repeated until it is taken or dead, and holds up only its own group.
       parameters:
         - {name: Idempotency-Key, in: header, required: true, description: The message's ID., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: webhook-id, in: header, required: true, description: The same., schema: {$ref: "#/components/schemas/Hash"}}
@@ -344,6 +410,8 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+    reason: {name: reason, in: query, description: "Why the attempt has failed, for the dead list. 255 bytes are kept.", schema: {type: string}}
     sender: {name: sender, in: path, required: true, schema: {$ref: "#/components/schemas/Identity"}}
     wait: {name: wait, in: query, description: "Seconds to wait for an outcome. If there is none, finding out why may take up to 6 more.", schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
   responses:
@@ -402,7 +470,7 @@ components:
         allowed: {type: array, items: {$ref: "#/components/schemas/Identity"}}
     Letter:
       type: object
-      required: [id, from, proof, stream, number, encrypted, payload]
+      required: [id, from, proof, stream, number, encrypted]
       properties:
         id: {$ref: "#/components/schemas/Hash", description: "The same each time that this message comes, and no other's."}
         from: {$ref: "#/components/schemas/Identity"}
@@ -418,15 +486,30 @@ components:
         late: {type: boolean, description: "It was missing for a while, so that a later message of its sender's came first. Left out if not."}
         missed: {type: integer, description: "How many more of its sender's messages, at least, were discarded, or acknowledged by a reader that was not told of this one, so that they never came here. Left out if none."}
         encrypted: {type: boolean}
-        type: {type: string, description: "This and the next six are as the sender states them, and left out if not given."}
+        type: {type: string, description: "This and the next seven are as the sender states them, and left out if not given."}
         name: {type: string, description: "Any text, and so not safe as a path."}
         sent: {type: string, format: date-time}
         answers: {$ref: "#/components/schemas/Hash"}
         deadline: {type: string, format: date-time}
         confirm: {type: boolean, description: The gateway signs a confirmation once the message is taken.}
         size: {type: integer}
+        group: {type: string}
+        attempt: {type: integer, description: "In a lease or a webhook's call: counts from 1."}
+        dead:
+          type: object
+          description: >-
+            The message's latest death, if it is on the dead list or has been. The event stream gets a retried message
+            from the gateway's own identity, so this names the message as it was sent.
+          required: [id, from, at, attempts, times]
+          properties:
+            id: {$ref: "#/components/schemas/Hash"}
+            from: {$ref: "#/components/schemas/Identity"}
+            at: {type: string, format: date-time}
+            attempts: {type: integer}
+            reason: {type: string}
+            times: {type: integer, description: How often it has died.}
         lapsed: {type: boolean, description: "The deadline has passed. Take the message, but do not act on it."}
         incomplete: {type: boolean, description: "A file without its payload, since its start was discarded or never sent."}
         confirmed: {type: string, format: date-time, description: The message is the verified confirmation of the one that it answers.}
-        payload: {type: string, contentEncoding: base64}
+        payload: {type: string, contentEncoding: base64, description: "Only GET /v1/dead leaves it out."}
         text: {type: string, description: "The payload again, if it is UTF-8, not empty, and came in one message."}

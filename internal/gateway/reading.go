@@ -68,39 +68,36 @@ func (r *reading) suspend() (resume func()) {
 	return func() { close(listed) }
 }
 
-// whileListed lets the program have a letter only while its acknowledgement would count.
-func (r *reading) whileListed(hand handOver) handOver {
-	return func(ctx context.Context, letter *client.Letter, take func() error) error {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		r.mu.Lock()
-		listed, refused := r.listed, r.refused
-		r.mu.Unlock()
+// whileListed waits until the gateway's acknowledgements would count. The context that it returns ends when they
+// no longer do.
+func (r *reading) whileListed(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	r.mu.Lock()
+	listed, refused := r.listed, r.refused
+	r.mu.Unlock()
+	select {
+	case <-listed:
+	default: // a caller that does not wait is served while the gateway is listed
 		select {
 		case <-listed:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return nil, nil, context.Cause(ctx)
 		}
-		go func() {
-			select {
-			case <-refused:
-				cancel(client.ErrUnlisted)
-			case <-ctx.Done():
-			}
-		}()
-		return hand(ctx, letter, take)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		select {
+		case <-refused:
+			cancel(client.ErrUnlisted)
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, func() { cancel(nil) }, nil
 }
 
 // receive passes mail on until ctx ends. Nothing is acknowledged to the network before the program has taken it.
 func (g *Gateway) receive(ctx context.Context) error {
-	if g.config.Webhook != "" {
-		hook := newWebhook(&g.config)
-		defer hook.web.CloseIdleConnections()
-		return g.distribute(ctx, g.config.Workers, g.reading.whileListed(hook.hand))
-	}
-	if g.config.Leases {
-		return g.distribute(ctx, MaxWorkers, g.reading.whileListed(g.lessor.lend))
+	if g.config.distributes() {
+		return g.jobs.run(ctx)
 	}
 	return g.eachLetter(ctx, g.mailbox.add)
 }
@@ -138,6 +135,7 @@ func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *cl
 		}
 		resume := g.reading.suspend()
 		g.reading.refuse()
+		g.jobs.lessor.recall()
 		if g.config.distributes() {
 			g.awaitListing(ctx)
 			g.reading.want()
@@ -160,7 +158,7 @@ func (g *Gateway) readOnce(ctx context.Context, pass func(context.Context, *clie
 		if err == nil {
 			err = g.keys.keepAnswer(ctx, &letter)
 		}
-		if err == nil && !g.backlog.gone.has(&letter) {
+		if err == nil && !g.mailbox.gone.has(&letter) {
 			g.metrics.held.Inc()
 			err = pass(ctx, &letter)
 		}

@@ -62,7 +62,8 @@ func checkRequest(r *http.Request, parameters []string) error {
 			return badRequest("the header %s is given more than once, and takes one value", name)
 		}
 	}
-	if r.Method == http.MethodPost && r.Pattern != "POST /v1/leases" {
+	aboutJobs := strings.HasPrefix(r.URL.Path, "/v1/leases") || strings.HasPrefix(r.URL.Path, "/v1/dead")
+	if r.Method == http.MethodPost && !aboutJobs {
 		return nil
 	}
 	if n, _ := io.ReadFull(r.Body, make([]byte, 1)); n > 0 {

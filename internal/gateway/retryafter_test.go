@@ -72,7 +72,7 @@ func (h *scriptedHook) run(workers int, senders []int, limit time.Duration) []ho
 	ctx, cancel := context.WithTimeout(h.t.Context(), limit)
 	defer cancel()
 	_ = b.offer(ctx, func(ctx context.Context, letter *client.Letter) (bool, error) {
-		return hook.call(context.WithValue(ctx, senderKey{}, int(letter.From[0])), letter) == nil, nil
+		return hook.call(context.WithValue(ctx, senderKey{}, int(letter.From[0])), &client.Job{Letter: *letter}) == nil, nil
 	})
 	return h.calls
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,7 +50,7 @@ func TestAWebhooksCallIsSigned(t *testing.T) {
 		t.Errorf("got %s, %v", got, err)
 	}
 	hook := newWebhook(&Config{Webhook: "http://localhost", WebhookSecret: secret})
-	request, _ := hook.request(t.Context(), &client.Letter{Payload: []byte("hello")}, time.Unix(17, 0))
+	request, _ := hook.request(t.Context(), &client.Job{Letter: client.Letter{Payload: []byte("hello")}}, time.Unix(17, 0))
 	want, _ := secret.sign(request.Header.Get("Webhook-Id"), "17", request.Body)
 	if request.Header.Get("Webhook-Signature") != want || request.Header.Get("Webhook-Timestamp") != "17" {
 		t.Errorf("the headers are %v", request.Header)
@@ -100,15 +99,10 @@ func TestWorkersKeepEachSendersOrderAndHalfAreFreeOfFailures(t *testing.T) {
 
 func TestALeaseLastsUntilItIsFinishedOrRunsOut(t *testing.T) {
 	g := open(t, offline(t))
-	g.config.Leases = true
 	synctest.Test(t, func(t *testing.T) {
-		g.lessor.offered = make(chan *lease)
-		var lending sync.WaitGroup
-		taken := 0
+		job := client.Letter{Payload: []byte("job")}
+		taken := g.leaseOut(t, job, job)
 		borrow := func() string {
-			lending.Go(func() {
-				_ = g.lessor.lend(t.Context(), &client.Letter{Payload: []byte("job")}, func() error { taken++; return nil })
-			})
 			var got []struct {
 				Lease  string
 				Letter struct{ Text string }
@@ -122,8 +116,8 @@ func TestALeaseLastsUntilItIsFinishedOrRunsOut(t *testing.T) {
 		expect := func(seconds time.Duration, method, url string, status, total int) {
 			t.Helper()
 			time.Sleep(seconds * time.Second)
-			if got := g.call(method, url, ""); got.Code != status || taken != total {
-				t.Errorf("got %d with %d taken: %s", got.Code, taken, got.Body)
+			if got := g.call(method, url, ""); got.Code != status || int(taken.Load()) != total {
+				t.Errorf("got %d with %d taken: %s", got.Code, taken.Load(), got.Body)
 			}
 		}
 		expect(11, "DELETE", borrow(), 404, 0)
@@ -136,7 +130,6 @@ func TestALeaseLastsUntilItIsFinishedOrRunsOut(t *testing.T) {
 		expect(19, "DELETE", renewed, 204, 1)
 		expect(0, "DELETE", renewed, 404, 1)
 		expect(0, "GET", "http://localhost/v1/mail", 409, 1)
-		lending.Wait()
 	})
 }
 

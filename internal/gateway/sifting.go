@@ -5,12 +5,16 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
 
 // A gateway fetches letters before its program takes them. Sifting lets go of those that have left the mailbox since.
+
+// firstPause follows a failure, and siftTime bounds a question about what can be let go.
+const firstPause, siftTime = 100 * time.Millisecond, 10 * time.Second
 
 // discards says up to which number some streams have left the mailbox. Its zero value is ready for use.
 type discards struct {
@@ -45,11 +49,9 @@ func (d *discards) has(letter *client.Letter) bool {
 	return known && letter.Position.Number <= number
 }
 
-// sift lets go of a sender's letters that have been discarded.
+// sift lets go of a sender's letters in the event stream that have been discarded. A work queue hears of discards
+// from its client.
 func (g *Gateway) sift(ctx context.Context, sender client.Identity) error {
-	if g.config.distributes() {
-		return g.backlog.sift(ctx, func(l *line) bool { return l.letters[0].From == sender })
-	}
 	letters, _ := g.mailbox.after(0)
 	streams := map[mail.Stream]bool{}
 	for _, l := range letters {
@@ -57,85 +59,8 @@ func (g *Gateway) sift(ctx context.Context, sender client.Identity) error {
 			streams[l.Message.Stream] = true
 		}
 	}
-	err := g.backlog.learn(ctx, streams)
+	numbers, err := g.client.Acknowledged(ctx, slices.Collect(maps.Keys(streams)))
+	g.mailbox.gone.add(numbers)
 	g.metrics.held.Sub(float64(g.mailbox.remove(func(l heldLetter) bool { return g.mailbox.gone.has(l.Letter) })))
 	return err
-}
-
-// learn asks the section how far some streams have left the mailbox.
-func (b *backlog) learn(ctx context.Context, streams map[mail.Stream]bool) error {
-	if len(streams) == 0 {
-		return nil
-	}
-	numbers, err := b.acknowledged(ctx, slices.Collect(maps.Keys(streams)))
-	b.gone.add(numbers)
-	return err
-}
-
-// visit has the goroutine of offer do something with each line.
-func (b *backlog) visit(ctx context.Context, do func(*line)) error {
-	v := visit{do, make(chan struct{})}
-	select {
-	case b.visits <- v:
-		<-v.done
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-type visit struct {
-	do   func(*line)
-	done chan struct{}
-}
-
-// sift lets go of the letters in some lines that have left the mailbox. Offers go on while the section is asked.
-func (b *backlog) sift(ctx context.Context, chosen func(*line) bool) error {
-	streams := map[mail.Stream]bool{}
-	err := b.visit(ctx, func(l *line) {
-		for i := 0; i < len(l.letters) && chosen(l); i++ {
-			streams[l.letters[i].Message.Stream] = true
-		}
-	})
-	if err != nil || len(streams) == 0 {
-		return err
-	}
-	asking, cancel := context.WithTimeout(ctx, siftTime)
-	defer cancel()
-	unanswered := b.learn(asking, streams)
-	if err := b.visit(ctx, b.dropGone); err != nil {
-		return err
-	}
-	return unanswered
-}
-
-// dropGone takes those letters from a line. One that is on offer has its offer ended, and stays until then.
-func (b *backlog) dropGone(l *line) {
-	offered := 0
-	if l.withdraw != nil {
-		offered = 1
-		if b.gone.has(&l.letters[0]) {
-			l.withdraw()
-		}
-	}
-	left := slices.DeleteFunc(l.letters[offered:], func(letter client.Letter) bool {
-		gone := b.gone.has(&letter)
-		if gone {
-			b.room.Release(heldSize(&letter))
-		}
-		return gone
-	})
-	if count := len(l.letters) - offered - len(left); count > 0 {
-		l.letters = l.letters[:offered+len(left)]
-		b.held.Sub(float64(count))
-		b.log.Warn("messages that the program did not take were discarded or acknowledged elsewhere", "count", count)
-	}
-}
-
-// keepSifting finds the discards that are made elsewhere, among letters that keep failing.
-func (b *backlog) keepSifting(ctx context.Context) error {
-	for pause(ctx, lastPause) == nil {
-		_ = b.sift(ctx, func(l *line) bool { return l.pause == lastPause }) // the next round tries again
-	}
-	return context.Cause(ctx)
 }

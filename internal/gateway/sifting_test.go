@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"log/slog"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,33 +9,6 @@ import (
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 )
-
-// The webhook refuses the first letter, which another program has discarded.
-func TestALetterThatIsDiscardedElsewhereStopsBeingRetried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBacklog(maxHeld, func(context.Context, []mail.Stream) (map[mail.Stream]uint64, error) {
-			return map[mail.Stream]uint64{{}: 1}, nil
-		}, slog.New(slog.DiscardHandler))
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		go b.keepSifting(ctx)
-		go func() {
-			for number := range uint64(2) {
-				b.add(ctx, &client.Letter{Position: mail.Position{Number: number + 1}})
-			}
-		}()
-		var taken []uint64
-		_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
-			if letter.Position.Number > 1 {
-				taken = append(taken, letter.Position.Number)
-			}
-			return letter.Position.Number > 1, nil
-		})
-		if !slices.Equal(taken, []uint64{2}) {
-			t.Errorf("the webhook has taken %v", taken)
-		}
-	})
-}
 
 // The first offer waits an hour for a Retry-After, and then fails.
 func TestARetryAfterIsServedOnce(t *testing.T) {
@@ -60,20 +31,16 @@ func TestARetryAfterIsServedOnce(t *testing.T) {
 }
 
 func TestAGatewayThatIsNotListedLendsNothing(t *testing.T) {
+	g := open(t, offline(t))
 	synctest.Test(t, func(t *testing.T) {
-		r, d := newReading(), &lessor{offered: make(chan *lease)}
-		go func() {
-			for t.Context().Err() == nil {
-				r.whileListed(d.lend)(t.Context(), new(client.Letter), nil)
-			}
-		}()
+		g.leaseOut(t, client.Letter{})
 		lends := func() bool {
 			synctest.Wait()
-			return len(d.borrow(expired(errNoReceiptYet), 1, time.Minute)) > 0
+			leases, _ := g.jobs.borrow(expired(errNoReceiptYet), 1, time.Minute)
+			return len(leases) > 0
 		}
-		synctest.Wait()
-		resume := r.suspend()
-		r.refuse()
+		resume := g.reading.suspend()
+		g.reading.refuse()
 		if lends() {
 			t.Error("it lends a letter")
 		}
@@ -103,28 +70,6 @@ func TestALetterThatWaitsForRoomIsDiscardedToo(t *testing.T) {
 			synctest.Wait()
 			if left, _ := b.after(0); len(left) != 1 || len(b.room) != 1 {
 				t.Errorf("%d letters take room for %d, want only the last", len(left), len(b.room))
-			}
-		})
-	})
-	t.Run("for a webhook", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			b := newBacklog(letterOverhead, nil, slog.New(slog.DiscardHandler))
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			go func() {
-				for i := range 3 {
-					_ = b.add(ctx, numbered(i+1))
-				}
-			}()
-			var posted []uint64
-			_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
-				b.gone.note([]client.Span{{To: 2}})
-				b.room.Release(heldSize(letter))
-				posted = append(posted, letter.Position.Number)
-				return true, nil
-			})
-			if !slices.Equal(posted, []uint64{1, 3}) {
-				t.Errorf("the webhook gets %v", posted)
 			}
 		})
 	})

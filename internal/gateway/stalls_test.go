@@ -25,7 +25,6 @@ func (w slowResponse) Write(p []byte) (int, error) {
 // The lease is for 10 s, and its letter takes minutes to reach the worker.
 func TestALeasesTermBeginsOnceItsLetterHasLeft(t *testing.T) {
 	g := open(t, offline(t))
-	g.config.Leases = true
 	for name, c := range map[string]struct {
 		perByte, work time.Duration
 		status        int
@@ -35,8 +34,7 @@ func TestALeasesTermBeginsOnceItsLetterHasLeft(t *testing.T) {
 		"StopsReading": {time.Second, 0, http.StatusNotFound},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			g.lessor.offered = make(chan *lease)
-			go g.lessor.lend(t.Context(), &client.Letter{Payload: make([]byte, 1e6)}, func() error { return nil })
+			g.leaseOut(t, client.Letter{Payload: make([]byte, 1e6)})
 			answer := httptest.NewRecorder()
 			request := httptest.NewRequest(http.MethodPost, "http://localhost/v1/leases?for=10", nil)
 			g.handler().ServeHTTP(slowResponse{answer, c.perByte}, request)

@@ -41,7 +41,7 @@ func TestAWebhookIsLeftAloneForAsLongAsItAsks(t *testing.T) {
 	defer server.Close()
 	hook := newWebhook(&Config{Webhook: server.URL})
 	for range 2 {
-		if hook.call(t.Context(), new(client.Letter)) == nil {
+		if hook.call(t.Context(), new(client.Job)) == nil {
 			t.Fatal("the letter counts as taken")
 		}
 	}

@@ -68,33 +68,29 @@ func newWebhook(config *Config) *webhook {
 	}}
 }
 
-func (h *webhook) hand(ctx context.Context, letter *client.Letter, take func() error) error {
-	if err := h.call(ctx, letter); err != nil {
-		return err
-	}
-	return take()
-}
-
-// call returns nil if the webhook has taken a letter.
-func (h *webhook) call(ctx context.Context, letter *client.Letter) error {
+// call returns nil if the webhook has taken a job. A webhook that is down or busy costs the job no attempt.
+func (h *webhook) call(ctx context.Context, job *client.Job) error {
 	if err := h.rest.await(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := patience.WithTimeout(ctx, webhookTime)
 	defer cancel()
-	request, err := h.request(ctx, letter, time.Now())
+	request, err := h.request(ctx, job, time.Now())
 	if err != nil {
 		return err
 	}
 	response, err := h.web.Do(request)
-	if err != nil {
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return fmt.Errorf("%w; %w", err, client.ErrNotAttempted)
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection can be used again
 	if until, asked := retryAfter(response, time.Now()); asked {
 		h.rest.extend(until)
-		return fmt.Errorf("it answered %s, and is left alone until %s", response.Status, until.Format(time.RFC3339))
+		const text = "it answered %s, and is left alone until %s; %w"
+		return fmt.Errorf(text, response.Status, until.Format(time.RFC3339), client.ErrNotAttempted)
 	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("it answered %s", response.Status)
@@ -116,8 +112,8 @@ func (u *upload) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (h *webhook) request(ctx context.Context, letter *client.Letter, now time.Time) (*http.Request, error) {
-	body, size, err := encodeLetter(letter, now)
+func (h *webhook) request(ctx context.Context, job *client.Job, now time.Time) (*http.Request, error) {
+	body, size, err := encodeJob(job, now)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +121,7 @@ func (h *webhook) request(ctx context.Context, letter *client.Letter, now time.T
 	if err != nil {
 		return nil, err
 	}
-	id, timestamp := letter.Position.Hash.String(), strconv.FormatInt(now.Unix(), 10)
+	id, timestamp := job.ID().String(), strconv.FormatInt(now.Unix(), 10)
 	request.ContentLength = size
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Idempotency-Key", id)
@@ -134,7 +130,7 @@ func (h *webhook) request(ctx context.Context, letter *client.Letter, now time.T
 	if h.secret == nil {
 		return request, nil
 	}
-	signed, _, err := encodeLetter(letter, now) // a file is read twice, and is never whole in memory
+	signed, _, err := encodeJob(job, now) // a file is read twice, and is never whole in memory
 	if err != nil {
 		return nil, err
 	}

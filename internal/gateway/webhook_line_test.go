@@ -31,7 +31,7 @@ func TestAWebhookHasTimeForWhatItsBuffersHold(t *testing.T) {
 		h.web.Transport = &http.Transport{
 			DialContext: func(context.Context, string, string) (net.Conn, error) { return near, nil },
 		}
-		if err := h.call(t.Context(), &client.Letter{Payload: bytes.Repeat([]byte{0xff}, 600_000)}); err != nil {
+		if err := h.call(t.Context(), &client.Job{Letter: client.Letter{Payload: bytes.Repeat([]byte{0xff}, 600_000)}}); err != nil {
 			t.Errorf("the call ended with %v", err)
 		}
 	})
@@ -82,7 +82,7 @@ func TestAWebhooksDeadConnectionCostsOneCall(t *testing.T) {
 			lost = new(atomic.Bool)
 			return swallowed{near, lost}, nil
 		}
-		call := func() error { return h.call(t.Context(), &client.Letter{Payload: []byte("hello")}) }
+		call := func() error { return h.call(t.Context(), &client.Job{Letter: client.Letter{Payload: []byte("hello")}}) }
 		if err := call(); err != nil {
 			t.Fatal(err)
 		}

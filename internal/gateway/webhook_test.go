@@ -5,16 +5,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/mail"
 )
 
 // The webhook hangs on the letters of two strangers. A friend's hundred, which it takes at once, come five minutes later.
@@ -43,35 +40,6 @@ func TestLettersOnWhichAWebhookHangsDelayOthersOnlyOnce(t *testing.T) {
 		})
 		if calls[friend] != many || calls[client.Identity{1}] < 3 || calls[client.Identity{2}] < 3 {
 			t.Errorf("the friend had %d calls, and the strangers %d and %d", calls[friend], calls[client.Identity{1}], calls[client.Identity{2}])
-		}
-	})
-}
-
-// Refused letters take all the room. Three of a stranger's four are discarded, and after a minute the webhook takes anything.
-func TestLettersThatWereDiscardedMakeRoomForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		stranger, friend, began := mail.Stream{Sender: [32]byte{1}}, mail.Stream{Sender: [32]byte{2}}, time.Now()
-		b := newBacklog(4*letterOverhead, func(context.Context, []mail.Stream) (map[mail.Stream]uint64, error) {
-			return map[mail.Stream]uint64{stranger: 3}, nil
-		}, slog.New(slog.DiscardHandler))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		go func() {
-			for i, stream := range []mail.Stream{stranger, stranger, stranger, stranger, friend} {
-				b.add(ctx, &client.Letter{From: client.Identity(stream.Sender), Message: mail.Message{Stream: stream}, Position: mail.Position{Number: uint64(i + 1)}})
-			}
-		}()
-		var taken []uint64
-		_ = b.offer(ctx, func(_ context.Context, letter *client.Letter) (bool, error) {
-			if letter.Message.Stream == stranger && time.Since(began) < time.Minute {
-				return false, nil
-			}
-			taken = append(taken, letter.Position.Number)
-			b.room.Release(heldSize(letter))
-			return true, nil
-		})
-		if !slices.Equal(taken, []uint64{5, 4}) {
-			t.Errorf("the webhook has taken %v, want the friend's letter and then the last of the stranger's", taken)
 		}
 	})
 }
@@ -105,7 +73,7 @@ func TestOnlyAWebhookThatMakesNoProgressTimesOut(t *testing.T) {
 				h.web.Transport = &http.Transport{
 					DialContext: func(context.Context, string, string) (net.Conn, error) { return near, nil },
 				}
-				if err := h.call(t.Context(), &client.Letter{Payload: make([]byte, 1e6)}); !errors.Is(err, c.want) {
+				if err := h.call(t.Context(), &client.Job{Letter: client.Letter{Payload: make([]byte, 1e6)}}); !errors.Is(err, c.want) {
 					t.Errorf("the call ended with %v", err)
 				}
 			})

@@ -58,19 +58,8 @@ var interfaces = []struct {
 // BenchmarkInterfaces times each interface in one section of 25. One is the median of 21 single messages, until the
 // receipt and until a waiting reader has the letter. For Many and File, the reader starts once all has been sent.
 func BenchmarkInterfaces(b *testing.B) {
-	bin, file := build(b), filepath.Join(b.TempDir(), "file")
-	net, err := localnet.Start(localnet.Config{Dir: b.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 25})
-	newUser := func(b *testing.B) *user {
-		u := &user{b, net, bin, b.TempDir(), quorum.GenerateSecret()}
-		u.check(node.WriteKey(filepath.Join(u.dir, "me", "identity.key"), u.secret))
-		return u
-	}
-	check := newUser(b).check
-	check(err)
-	defer net.Close()
-	_, err = net.Settle(b.Context(), func(int, int) {})
-	check(err)
-	check(os.WriteFile(file, bytes.Repeat([]byte{0xff}, 20_000_000), 0o600))
+	newUser, file := startUsers(b), filepath.Join(b.TempDir(), "file")
+	newUser(b).check(os.WriteFile(file, bytes.Repeat([]byte{0xff}, 20_000_000), 0o600))
 	for _, way := range interfaces {
 		b.Run("One/"+way.name, func(b *testing.B) {
 			to := newUser(b)
@@ -90,6 +79,22 @@ func BenchmarkInterfaces(b *testing.B) {
 			})
 		}
 	}
+}
+
+// startUsers starts a section of 25, and returns what makes its users.
+func startUsers(b *testing.B) (newUser func(*testing.B) *user) {
+	bin := build(b)
+	net, err := localnet.Start(localnet.Config{Dir: b.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 25})
+	newUser = func(b *testing.B) *user {
+		u := &user{b, net, bin, b.TempDir(), quorum.GenerateSecret()}
+		u.check(node.WriteKey(filepath.Join(u.dir, "me", "identity.key"), u.secret))
+		return u
+	}
+	newUser(b).check(err)
+	b.Cleanup(net.Close)
+	_, err = net.Settle(b.Context(), func(int, int) {})
+	newUser(b).check(err)
+	return newUser
 }
 
 const singles = 21

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** It does so before it answers a block or a discard, for the event stream too, and ends the offers of those letters. For discards by other programs, it looks every 30 s at letters that keep failing.
 
-**Test.** `TestApplications/a_gateway_drops_fetched_mail_that_is_discarded`, and `TestALetterThatIsDiscardedElsewhereStopsBeingRetried`, in `internal/gateway`.
+**Test.** `TestApplications/a_gateway_drops_fetched_mail_that_is_discarded`, and `TestLettersThatWereDiscardedMakeRoomForOthers`, in `client`.
 
 **Cost.** One more question to the section for each such call. Other fetched letters still come if another program discards them.

@@ -33,6 +33,25 @@ export interface Envelope {
   confirm: boolean;
   /** Of the content, in bytes. */
   size: number;
+  /** Frees the letter from its sender's other groups in a work queue. Each group keeps its order. */
+  group?: string | undefined;
+  /** Is set by a work queue, in its copy of a dead job. A reader clears one that anybody else has set. */
+  origin?: Origin | undefined;
+}
+
+/** Says of which job a letter is a copy. The rest of the envelope is the job's. */
+export interface Origin {
+  /** The key of the job's sender, and the job's `id`. */
+  from: Hex;
+  id: Hex;
+  /** How often the job has died. The next three tell of the latest time. */
+  deaths: number;
+  died: Date;
+  attempts: number;
+  reason: string;
+  /** The job had no envelope, or was not encrypted. */
+  bare: boolean;
+  clear: boolean;
 }
 
 /** Zero stands for no date, so no date may have that time. */
@@ -47,10 +66,51 @@ const text = convert(bytes(255), (data) => strict.decode(data), utf8);
 const date = convert(time, (ms) => (ms === 0 ? undefined : new Date(ms)), millisecondsOf);
 const nonzero = (id: Hex) => (must(id !== zeros, "the ID that is answered is zero"), id);
 
-export const Envelope: Codec<Envelope> = struct({
-  type: text, name: text, sent: date, answers: optional(convert(Hash, nonzero, nonzero)), deadline: date, confirm: bool,
-  size: atMost(maxFile),
+export const maxAttempts = 2 ** 31 - 1;
+const maxGroup = 128;
+
+function checkedGroup(group: string): string {
+  const sound = typeof group === "string" && group !== "" && !group.includes("\0") && utf8(group).length <= maxGroup;
+  must(sound && strict.decode(utf8(group)) === group, `a group is at most ${maxGroup} bytes of text without NUL`);
+  return group;
+}
+
+const Group = convert(text, checkedGroup, checkedGroup);
+const counted = (deaths: number) => (must(deaths >= 1, "an origin has no death"), deaths);
+const Origin: Codec<Origin> = struct({
+  from: Hash, id: Hash, deaths: convert(atMost(maxAttempts), counted, counted),
+  died: convert(time, (ms) => new Date(ms), (value) => value.getTime()), attempts: atMost(maxAttempts), reason: text,
+  bare: bool, clear: bool,
 });
+
+const [asksConfirmation, hasGroup, hasOrigin] = [1, 2, 4];
+const Flagged = struct({
+  type: text, name: text, sent: date, answers: optional(convert(Hash, nonzero, nonzero)), deadline: date,
+  flags: atMost(asksConfirmation + hasGroup + hasOrigin), size: atMost(maxFile),
+});
+
+export const Envelope: Codec<Envelope> = {
+  read(from) {
+    const { flags, ...fields } = Flagged.read(from);
+    const envelope: Envelope = { ...fields, confirm: (flags & asksConfirmation) !== 0 };
+    if (flags & hasGroup) envelope.group = Group.read(from);
+    if (flags & hasOrigin) envelope.origin = Origin.read(from);
+    return envelope;
+  },
+  write(to, envelope) {
+    const { confirm, group = "", origin } = envelope;
+    const flags = (confirm ? asksConfirmation : 0) + (group === "" ? 0 : hasGroup) + (origin ? hasOrigin : 0);
+    Flagged.write(to, { ...envelope, flags });
+    if (group !== "") Group.write(to, group);
+    if (origin) Origin.write(to, origin);
+  },
+};
+
+/** Returns as much of a text as an Origin holds. */
+export function shortReason(reason: string): string {
+  const room = new Uint8Array(255);
+  return strict.decode(room.subarray(0, new TextEncoder().encodeInto(reason, room).written));
+}
 
 const Part = struct({ envelope: Envelope, index: atMost(maxFile), data: bytes(maxSingle) });
 export type Part = Decoded<typeof Part>;

@@ -18,6 +18,7 @@ const migrations: Migration[] = [
   () => {}, // the next adds files, which an earlier client would never finish
   () => {}, // from format 5 on, a record may hold several messages
   migrateFiles, // format 6 adds the hashes of a file's pieces
+  () => {}, // format 7 adds groups to envelopes, which an earlier client cannot decode, and a work queue's records
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

@@ -2,10 +2,12 @@
 //
 //   NETWORK STORE SEED send TO    for each line of input: sends so many small messages, or else that file
 //   NETWORK STORE SEED read N     reads so many letters
+//   NETWORK STORE SEED work N,MS  has N workers empty the mailbox, and take so long for each job
 
 import { openAsBlob } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { directoryStore } from "../src/directory.js";
 import { Client, Identity, parseNetwork } from "../src/index.js";
 
@@ -22,6 +24,9 @@ if (action === "send") {
     else await client.post(argument, await openAsBlob(line), { name: "file" });
     console.log("sent");
   }
+} else if (action === "work") {
+  const [workers = 1, pause = 0] = argument.split(",").map(Number);
+  await client.work(async () => (pause && (await sleep(pause)), console.log("done")), { workers, untilEmpty: true });
 } else {
   let left = Number(argument);
   for await (const mail of client.receive()) {

@@ -132,9 +132,9 @@ func orderMutants() []mutant {
 			client("OneMemberThatRemembers"), "already used",
 		},
 		{
-			"order: a gateway lets go of a letter that is still in the mailbox",
-			"internal/gateway/sifting.go", "Number <= number", "Number <= number+1",
-			inPackage("gateway", "TestLettersThatWereDiscarded"), "the webhook has taken",
+			"order: a work queue lets go of a letter that is still in the mailbox",
+			"internal/protocol/clientcore/jobs.go", "number <= last", "number <= last+1",
+			client("LettersThatWereDiscarded"), "the workers have taken",
 		},
 		{
 			"order: a member lists its mail before that is on disk",

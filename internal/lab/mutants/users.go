@@ -32,5 +32,17 @@ func userMutants() []mutant {
 		"users: all receipts of a batch get one path", core + "receipt_stamp.go",
 		"slices.Concat(paths[i], stamp.Path)", "slices.Concat(paths[0*i], stamp.Path)",
 		users, "the stamped receipt of",
+	}, {
+		"users: a queue forgets a job's end", core + "jobs.go",
+		"if !q.acknowledge(j.Stream.Sender, j) {", "if !q.acknowledge(j.Stream.Sender, j) && false {",
+		simulated("TestSeedsOfJobs"), "after its end was saved",
+	}, {
+		"users: a queue lets a job go before the dead list has it", core + "jobs.go",
+		"= jobDying, append", "= jobEnded, append",
+		simulated("TestSeedsOfJobs"), "P[34] at",
+	}, {
+		"users: a queue lends a group's second job", core + "jobs.go",
+		"if len(line) == 1 {", "if len(line) <= 2 {",
+		simulated("TestSeedsOfJobs"), "is lent",
 	}}
 }

@@ -21,9 +21,10 @@ type users struct {
 	dice      dice
 	all       []*user
 	letters   []*userLetter
-	settling  bool          // the faults are over
-	arrived   time.Duration // when a session was last given a message
-	slowLines float64       // the share of devices that have one
+	started   func(*session) // is told of each, unless nil
+	settling  bool           // the faults are over
+	arrived   time.Duration  // when a session was last given a message
+	slowLines float64        // the share of devices that have one
 	// disasters counts the times that a whole section was put back. Less is owed for what was written before the last.
 	disasters int
 	ruined    time.Duration // when the last of those ended, or never while one lasts
@@ -188,12 +189,21 @@ type clientStore struct {
 	files   map[*userLetter]filePlace // that are being sent
 	endings map[quorum.Hash][]byte
 	acked   map[*userLetter]bool
+	// These two are what the records of a work queue should say.
+	ended    map[*userLetter]bool
+	attempts map[*userLetter]int
 }
 
 func newClientStore() *clientStore {
-	return &clientStore{map[string][]byte{}, map[*userLetter]filePlace{}, map[quorum.Hash][]byte{}, map[*userLetter]bool{}}
+	return &clientStore{
+		map[string][]byte{}, map[*userLetter]filePlace{}, map[quorum.Hash][]byte{}, map[*userLetter]bool{},
+		map[*userLetter]bool{}, map[*userLetter]int{},
+	}
 }
 
 func (s *clientStore) clone() *clientStore {
-	return &clientStore{maps.Clone(s.records), maps.Clone(s.files), maps.Clone(s.endings), maps.Clone(s.acked)}
+	return &clientStore{
+		maps.Clone(s.records), maps.Clone(s.files), maps.Clone(s.endings), maps.Clone(s.acked),
+		maps.Clone(s.ended), maps.Clone(s.attempts),
+	}
 }

@@ -306,10 +306,15 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 		times(3, us.disaster)
 	}
 	w.log.Info("sim: " + description)
-	us.live(2+d.IntN(3), pick(d, []float64{3, 6, 12}), pick(d, []int{100_000, 400_000, 2 << 20}), p.span)
+	settle := us.settle
+	if draw.Jobs {
+		settle = us.hire(pick(d, []float64{1, 3}), p.span).settle
+	} else {
+		us.live(2+d.IntN(3), pick(d, []float64{3, 6, 12}), pick(d, []int{100_000, 400_000, 2 << 20}), p.span)
+	}
 	w.Run(p.span)
 	if w.Heal(); !w.failed() {
-		us.settle()
+		settle()
 	}
 	result := w.finish()
 	result.Mix, result.RealSize = description, p.Params.MinSeats == Full().MinSeats

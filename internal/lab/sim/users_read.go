@@ -133,6 +133,10 @@ func (r *sessionReader) take(arrived clientcore.Arrived, acknowledges float64) {
 	for _, end := range opened.BeforeGaps {
 		acks = append(acks, clientcore.Ack{Identity: &s.identity, Stream: end.Stream, Position: end.Position})
 	}
+	if s.queue != nil {
+		s.queue.add(unackedLetter{l, acks}, &opened)
+		return
+	}
 	r.unacked = append(r.unacked, unackedLetter{l, acks})
 	if d.dice.chance(acknowledges) {
 		r.ack(len(r.unacked) - 1)

@@ -94,11 +94,16 @@ func (sd *sessionSender) close() {
 
 // write sends a text, or a letter with an envelope.
 func (sd *sessionSender) write(to *user, size int, enveloped bool) {
-	d := sd.s.device
-	l := &userLetter{id: len(d.letters), from: d, to: to, size: size, written: d.w.now, follows: d.last[to]}
+	var envelope *mail.Envelope
 	if enveloped {
-		l.envelope = &mail.Envelope{Name: "file", Size: int64(size)}
+		envelope = &mail.Envelope{Name: "file", Size: int64(size)}
 	}
+	sd.writeLetter(to, size, envelope)
+}
+
+func (sd *sessionSender) writeLetter(to *user, size int, e *mail.Envelope) {
+	d := sd.s.device
+	l := &userLetter{id: len(d.letters), from: d, to: to, envelope: e, size: size, written: d.w.now, follows: d.last[to]}
 	d.letters, to.inbound, d.last[to] = append(d.letters, l), append(to.inbound, l), l
 	d.w.log.Info("sim: writes", "letter", l)
 	d.w.figures.Messages++

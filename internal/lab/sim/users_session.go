@@ -21,6 +21,7 @@ type session struct {
 	onDeath  []func()
 	sender   sessionSender
 	reader   sessionReader
+	queue    *sessionQueue // takes the reader's letters, unless nil
 }
 
 // sessionDisk writes each turn's changes together or not at all, and in order.
@@ -66,6 +67,9 @@ func (d *userDevice) start() {
 	s.sender.open(s, must(s.machine.Restore(&s.identity, config.Saved)))
 	if d.dice.chance(0.5) { // as the commands do, and not every program
 		s.step(clientcore.Connect{Task: s.newTask("connect", func(error) {})})
+	}
+	if d.started != nil {
+		d.started(s)
 	}
 	s.queueTurn()
 }

@@ -54,6 +54,18 @@ func TestSeedsOfUsers(t *testing.T) {
 	}
 }
 
+func TestSeedsOfJobs(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 3, 4, 5, 6, 8} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := Random(seed, Draw{Users: true, Jobs: true}); result.Violation != nil {
+				t.Fatalf("%v\n%s", result.Violation, result.Mix)
+			}
+		})
+	}
+}
+
 // A restore of every disk loses a device's addition, which is mail like any other (KN7). Later mail is then not kept
 // for that device. The device must be told both that it was not listed, and what it has missed.
 func TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed(t *testing.T) {

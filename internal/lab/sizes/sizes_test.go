@@ -20,7 +20,7 @@ var oversized = map[string]int{
 	"client.Client":                         59,
 	"cmd/lanternet.app":                     50,
 	"internal/daemon/transport.Transport":   42,
-	"internal/gateway.Gateway":              47,
+	"internal/gateway.Gateway":              44,
 	"internal/lab/bench.run":                44,
 	"internal/lab/sim.Node":                 91,
 	"internal/lab/sim.World":                61,

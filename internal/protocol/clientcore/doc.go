@@ -28,6 +28,7 @@
 //   - steps.go and members.go have what a task of several steps needs.
 //   - The mailbox files list a mailbox at every member, and change its rules. The devices files keep the list of those.
 //   - The file files pace a file's parts, and put them together again.
+//   - The jobs files share letters out among workers. They stand beside the machine, and use nothing of it.
 //   - The receipt_ files fetch a receipt's proof, stamp and renewal.
 //   - The send_ files decide which member gets which message, and when. Nothing
 //     else knows more of them than the methods of the type sender.

@@ -9,8 +9,8 @@ import (
 // none can be finished. So the sender with the most unread mail has room for a whole file, and once that is read,
 // the next has.
 
-// partOverhead is more than an envelope and encryption add to a part.
-const partOverhead = 700
+// partOverhead is more than an envelope and encryption add to a part, but for the origin in a copy of a dead job.
+const partOverhead = 780
 
 // LargestFile is what the parts of the largest file count as, at most.
 var LargestFile = int64((&mail.Envelope{Size: mail.MaxFile}).Parts()) *

@@ -1,0 +1,387 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// maxHeld bounds the memory of the jobs that wait. It is about the default size of a mailbox, so while they are
+	// still in that, their senders are refused by the time that it is reached.
+	maxHeld = 256 << 20
+	// siftEvery is how often the section is asked whether jobs that fail have been discarded elsewhere.
+	siftEvery = 10 * time.Second
+	// deadListTime is how long a queue's first job with a limit waits for the dead list to be read.
+	deadListTime = 5 * time.Second
+)
+
+var (
+	// ErrQueueStopped is returned by Take once Run has returned.
+	ErrQueueStopped = errors.New("the work queue has stopped")
+
+	errSecondQueue = errors.New("a client has only one work queue")
+)
+
+// WorkConfig is what a WorkQueue is told. Each field may be zero.
+type WorkConfig struct {
+	// Workers is how many jobs may be out at once. Zero means 1.
+	Workers int
+	// Attempts is how often any job is lent before it dies. Zero means 10 for a job with a group, and no limit for others.
+	Attempts int
+	// Ended is told once of each letter that has left the queue. It must not call the queue.
+	Ended func(letter *Letter, died bool)
+	// Poster returns another client of the same identity, which sends the copies of dead jobs. It is for a program
+	// whose own client has Config.Hold or Config.Ended.
+	Poster func() (*Client, error)
+}
+
+// WorkQueue shares an identity's mail out among workers. It lends one job at a time of each sender's groups, in
+// order, and different groups side by side. A sender's letters without a group are one more group.
+//
+// A job stays in the network until it is finished, or is on the DeadList. The queue acknowledges for its client, and
+// keeps its state in the client's directory. A job can come again after a crash, so make workers idempotent by its ID.
+type WorkQueue struct {
+	c      *Client
+	config WorkConfig
+	room   int64
+	life   context.Context // ends when Run does
+	stop   context.CancelCauseFunc
+	tasks  sync.WaitGroup
+	taking chan struct{} // has an element while a Take waits for jobs, so that a change wakes only that one
+
+	mu      sync.Mutex
+	policy  *clientcore.WorkQueue[*entry]
+	changed chan struct{} // is closed, and replaced, by each turn
+}
+
+type queued = clientcore.Job[*entry]
+
+// entry is the driver's part of a job. The queue's lock guards it.
+type entry struct {
+	letter *Letter       // has no content once the job has ended
+	lent   *Job          // nil unless a worker has it
+	buried chan struct{} // nil until it is dying, and closed once it has ended
+}
+
+// NewWorkQueue restores a client's queue, which has no jobs until Run or Work is called.
+func NewWorkQueue(c *Client, config WorkConfig) (*WorkQueue, error) {
+	if c.config.Reader == Onlooker {
+		return nil, errOnlooker
+	}
+	if config.Workers < 0 || config.Attempts < 0 {
+		return nil, errors.New("a work queue's workers and attempts cannot be negative")
+	}
+	saved, err := c.store.load()
+	if err != nil {
+		return nil, err
+	}
+	q := &WorkQueue{c: c, config: config, room: maxHeld, taking: make(chan struct{}, 1), changed: make(chan struct{})}
+	if q.policy, err = clientcore.NewWorkQueue[*entry](config.Workers, config.Attempts, saved); err != nil {
+		return nil, err
+	}
+	q.life, q.stop = context.WithCancelCause(context.Background())
+	if !c.working.CompareAndSwap(nil, q) {
+		return nil, errSecondQueue
+	}
+	return q, nil
+}
+
+// Work is Run with a function for workers, which it calls for up to WorkConfig.Workers jobs at once. A result of nil
+// finishes the job, and an error gives it back with Backoff, unless do has ended the job itself.
+// Work returns once all calls have.
+func (q *WorkQueue) Work(ctx context.Context, letters iter.Seq2[Letter, error], do func(*Job) error) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() {
+		for q.life.Err() == nil {
+			jobs, _ := q.Take(q.life, max(q.config.Workers, 1)) // it fails only as Run ends
+			for _, job := range jobs {
+				workers.Go(func() { job.conclude(do(job)) })
+			}
+		}
+	})
+	return q.Run(ctx, letters)
+}
+
+// Run makes jobs of the letters of the client's Receive or Drain, to which it must be given the same ctx. It returns
+// when that fails, or when a drain is complete and all its jobs have ended. A queue runs only once.
+// A letter that is filtered out of letters is acknowledged with its sender's later ones.
+func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (err error) {
+	if q.life.Err() != nil {
+		return ErrQueueStopped
+	}
+	defer func() {
+		q.mu.Lock()
+		q.stop(ErrQueueStopped)
+		q.mu.Unlock()
+		q.tasks.Wait()
+		err = errors.Join(err, q.c.sync())
+	}()
+	q.tasks.Go(q.keepSifting)
+	deaths := sync.OnceValue(func() map[quorum.Hash]int { return q.readDeaths(ctx) })
+	for letter, err := range letters {
+		if err != nil {
+			return err
+		}
+		q.add(&letter, deaths)
+		if err := q.awaitHeld(ctx, q.room); err != nil {
+			return err
+		}
+	}
+	return q.awaitHeld(ctx, 1)
+}
+
+// readDeaths keeps a dead job from being lent again, if the queue's state was lost before the job was acknowledged.
+func (q *WorkQueue) readDeaths(ctx context.Context) map[quorum.Hash]int {
+	ctx, cancel := context.WithTimeout(ctx, deadListTime)
+	defer cancel()
+	deaths, err := DeadListOf(q.c).deaths(ctx)
+	if err != nil {
+		q.c.config.Log.Warn("the dead list was not read to its end, so a job on it may be lent again", "reason", err)
+	}
+	return deaths
+}
+
+func (q *WorkQueue) add(letter *Letter, deaths func() map[quorum.Hash]int) {
+	letter.Message.Payload = nil // the letter has it too, decrypted
+	err := letter.standForOrigin(q.c)
+	if err != nil {
+		q.c.halt(err)
+		return
+	}
+	j := &queued{
+		Letter: &entry{letter: letter}, Stream: letter.Message.Stream, Position: letter.Position,
+		From: quorum.PublicKey(letter.From), Group: letter.Group, Size: letter.Content().Size(),
+		Provisional: letter.Incomplete || letter.Proof != BySection,
+	}
+	isDead := q.policy.IsLimited(j) && deaths()[letter.ID()] > letter.Origin.Deaths
+	q.turn(func(now time.Time) { q.policy.Add(now, j, isDead) })
+}
+
+// awaitHeld returns once the jobs that have not ended take less than some bytes.
+func (q *WorkQueue) awaitHeld(ctx context.Context, limit int64) error {
+	for {
+		q.mu.Lock()
+		held, changed := q.policy.Held(), q.changed
+		q.mu.Unlock()
+		if held < limit {
+			return nil
+		}
+		if err := q.c.await(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// turn changes the policy's state, and carries out the effects. It does not wait for the disk.
+func (q *WorkQueue) turn(change func(now time.Time)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	change(time.Now())
+	q.flush()
+}
+
+func (q *WorkQueue) flush() {
+	effects := q.policy.Flush()
+	for _, j := range effects.Ended {
+		q.ended(j.Letter)
+	}
+	acks := make([]Letter, len(effects.Acks))
+	for i, j := range effects.Acks {
+		acks[i] = *j.Letter.letter
+	}
+	if len(acks) > 0 {
+		if err := q.c.incoming.beginAck(acks, false); err != nil {
+			q.c.halt(err) // Run was given letters that are not this client's
+			return
+		}
+	}
+	if q.c.config.Dir != "" && len(effects.Records) > 0 {
+		q.c.store.add(effects.Records)
+	}
+	for _, j := range effects.Dying {
+		if !j.IsDying() {
+			continue // it was discarded in the same turn
+		}
+		j.Letter.buried = make(chan struct{})
+		if q.life.Err() == nil { // otherwise the next queue buries it
+			letter, attempts, reason := j.Letter.letter, j.Attempts(), j.Reason()
+			q.tasks.Go(func() { q.bury(j, letter, attempts, reason) })
+		}
+	}
+	close(q.changed)
+	q.changed = make(chan struct{})
+}
+
+func (q *WorkQueue) ended(e *entry) {
+	if e.lent != nil {
+		e.lent.end()
+	}
+	if e.buried != nil {
+		close(e.buried)
+	}
+	if q.config.Ended != nil {
+		q.config.Ended(e.letter, e.buried != nil)
+	}
+	rest := *e.letter
+	rest.Payload, rest.spooled, rest.Envelope = nil, nil, mail.Envelope{}
+	e.letter = &rest
+}
+
+// bury sends a copy of a job to the dead list, until one has its receipt.
+func (q *WorkQueue) bury(j *queued, letter *Letter, attempts int, reason string) {
+	log := q.c.config.Log.With("id", letter.ID(), "from", letter.From)
+	log.Warn("a job goes to the dead list", "attempts", attempts, "reason", reason)
+	for q.c.sync() == nil {
+		err := q.sendCopy(letter, attempts, reason)
+		if err == nil {
+			q.turn(func(now time.Time) { q.policy.Buried(now, j) })
+			_ = q.c.sync() // which stops the client if it fails
+			return
+		}
+		if q.life.Err() == nil {
+			log.Warn("the dead list has not taken a job, whose group waits", "reason", err)
+		}
+		select {
+		case <-q.life.Done():
+			return
+		case <-time.After(siftEvery):
+		}
+	}
+}
+
+func (q *WorkQueue) sendCopy(letter *Letter, attempts int, reason string) (err error) {
+	poster := q.c
+	if q.config.Poster != nil {
+		if poster, err = q.config.Poster(); err != nil {
+			return err
+		}
+	}
+	return DeadListOf(poster).add(q.life, letter, attempts, reason)
+}
+
+// Take waits for a job, and adds those that are ready too, up to a limit. It takes ready ones even if ctx has ended.
+// Each must be finished, given back or buried.
+func (q *WorkQueue) Take(ctx context.Context, limit int) ([]*Job, error) {
+	jobs, _, _ := q.lend(limit)
+	if len(jobs) == 0 {
+		var err error
+		if jobs, err = q.awaitJobs(ctx, limit); err != nil {
+			return nil, err
+		}
+	}
+	if err := q.c.store.syncTo(jobs[len(jobs)-1].mark); err != nil {
+		q.c.halt(err)
+		return nil, err
+	}
+	return jobs, nil
+}
+
+func (q *WorkQueue) awaitJobs(ctx context.Context, limit int) ([]*Job, error) {
+	select {
+	case q.taking <- struct{}{}:
+		defer func() { <-q.taking }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	for {
+		jobs, again, changed := q.lend(limit)
+		if len(jobs) > 0 {
+			return jobs, nil
+		}
+		var due <-chan time.Time
+		if !again.IsZero() {
+			due = time.After(time.Until(again))
+		}
+		select {
+		case <-changed:
+		case <-due:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-q.life.Done():
+			return nil, ErrQueueStopped
+		}
+	}
+}
+
+func (q *WorkQueue) lend(limit int) (jobs []*Job, again time.Time, changed <-chan struct{}) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for now := time.Now(); len(jobs) < max(limit, 1) && q.life.Err() == nil; {
+		var j *queued
+		if j, again = q.policy.Lend(now); j == nil {
+			break
+		}
+		job := &Job{Letter: *j.Letter.letter, Attempt: j.Attempts(), q: q, queued: j}
+		job.ctx, job.cancel = context.WithCancelCause(q.life)
+		j.Letter.lent, jobs = job, append(jobs, job)
+	}
+	if len(jobs) == 0 {
+		return nil, again, q.changed
+	}
+	// The end of the job before is on disk first. So is an attempt that counts against a limit, since the job may end
+	// the process.
+	last := jobs[len(jobs)-1]
+	last.mark = q.c.store.mark()
+	q.flush()
+	if slices.ContainsFunc(jobs, func(j *Job) bool { return q.policy.IsLimited(j.queued) }) {
+		last.mark = q.c.store.mark()
+	}
+	return jobs, again, q.changed
+}
+
+// keepSifting finds the discards that are made elsewhere, among jobs that keep failing. Its first round also drops
+// the records of jobs that left the mailbox while no queue ran.
+func (q *WorkQueue) keepSifting() {
+	q.mu.Lock()
+	streams := q.policy.Streams(false)
+	q.mu.Unlock()
+	for {
+		select {
+		case <-q.life.Done():
+			return
+		case <-time.After(siftEvery):
+		}
+		q.mu.Lock()
+		streams = append(streams, q.policy.Streams(true)...)
+		full := q.policy.Held() >= q.room
+		q.mu.Unlock()
+		if full {
+			q.c.config.Log.Warn("no more mail is read until workers finish some jobs, or their senders are blocked")
+		}
+		ctx, cancel := context.WithTimeout(q.life, siftEvery)
+		_ = q.ask(ctx, streams) // the next round tries again
+		cancel()
+		streams = nil
+	}
+}
+
+// sift lets go of the jobs in some streams that have left the mailbox.
+func (q *WorkQueue) sift(ctx context.Context, chosen func(mail.Stream) bool) error {
+	q.mu.Lock()
+	streams := q.policy.Streams(false)
+	q.mu.Unlock()
+	return q.ask(ctx, slices.DeleteFunc(streams, func(s mail.Stream) bool { return !chosen(s) }))
+}
+
+func (q *WorkQueue) ask(ctx context.Context, streams []mail.Stream) error {
+	numbers, err := q.c.Acknowledged(ctx, streams)
+	q.forget(numbers)
+	return err
+}
+
+func (q *WorkQueue) forget(numbers map[mail.Stream]uint64) {
+	q.turn(func(now time.Time) {
+		if count := q.policy.Forget(now, numbers); count > 0 {
+			q.c.config.Log.Warn("jobs that no worker has finished were discarded or acknowledged elsewhere", "count", count)
+		}
+	})
+}

@@ -1,0 +1,129 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  BadJobError, Client, Identity, type Job, memoryStore, type Network, type Options, parseNetwork, RetryError,
+} from "../src/index.js";
+import { startNetwork } from "./network.js";
+
+const text = ({ data }: { data: Uint8Array }) => new TextDecoder().decode(data);
+
+describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
+  let local: Awaited<ReturnType<typeof startNetwork>>;
+  let network: Network;
+
+  before(async () => {
+    local = await startNetwork(4);
+    network = parseNetwork(local.file);
+  });
+  after(() => local.stop());
+
+  async function open(t: TestContext, options: Partial<Options> = {}): Promise<Client> {
+    const client = await Client.open({ network, identity: new Identity(), reader: "sole", onTrouble() {}, ...options });
+    t.after(() => client.close());
+    return client;
+  }
+
+  /** Each job's group is its first letter. */
+  async function post(t: TestContext, to: Identity, ...jobs: string[]) {
+    const sender = await open(t);
+    return Promise.all(jobs.map((job) => sender.post(to.toString(), job, { group: job[0] })));
+  }
+
+  test("groups run side by side, each in order, and a delay holds up only its own", async (t) => {
+    const bob = await open(t);
+    await post(t, bob.identity, "a1", "a2", "b1", "b2", "c1");
+    const [done, times] = [[] as string[], [] as number[]];
+    let [running, most] = [0, 0];
+    await bob.work(async (job) => {
+      if (text(job) === "a1" && times.push(Date.now()) === 1) throw new RetryError(1_000);
+      most = Math.max(most, ++running);
+      await sleep(100);
+      running--;
+      done.push(`${text(job)}/${job.attempt}`);
+    }, { workers: 8, untilEmpty: true });
+    assert.deepEqual(done, ["b1/1", "c1/1", "b2/1", "a1/2", "a2/1"]);
+    assert.ok(most >= 2 && times[1]! - times[0]! >= 990, `${most} at once, and attempts at ${times}`);
+    await bob.flush();
+    assert.deepEqual((await bob.mailbox()).unread, []);
+  });
+
+  test("a restart keeps ends and attempts, and the loss of the store keeps the dead", async (t) => {
+    const options = { identity: new Identity(), store: memoryStore() };
+    await post(t, options.identity, "a-slow", "b-good", "c-bad", "c-next");
+    const had: string[] = [];
+    const stop = new AbortController();
+    const first = await open(t, options);
+    await first.work((job) => {
+      had.push(text(job));
+      if (text(job) === "a-slow") throw new RetryError(1_500);
+      if (text(job) === "c-bad") throw new BadJobError("no such photo");
+      if (text(job) === "c-next") stop.abort();
+    }, { workers: 4, signal: stop.signal });
+    await first.close();
+    assert.deepEqual(new Set(had), new Set(["a-slow", "b-good", "c-bad", "c-next"]));
+
+    const seen = async (client: Client, fails: boolean) => {
+      const [jobs, over] = [[] as string[], new AbortController()];
+      await client.work((job) => {
+        jobs.push(`${text(job)}/${job.attempt}`);
+        if (fails) throw (over.abort(), new Error("later"));
+      }, fails ? { signal: over.signal } : { untilEmpty: true });
+      await client.close();
+      return jobs;
+    };
+    const attempts = had.filter((job) => job === "a-slow").length;
+    assert.deepEqual(await seen(await open(t, options), true), [`a-slow/${attempts + 1}`]);
+    assert.deepEqual(await seen(await open(t, { identity: options.identity }), false), ["a-slow/1", "b-good/1", "c-next/1"]);
+  });
+
+  test("Go and TypeScript share a dead list, and a retried job is as it was sent", async (t) => {
+    await local.go("keygen", "worker");
+    const [alice, bob] = [await open(t), await open(t, { identity: await local.identity("worker") })];
+    const [to, file] = [bob.identity.toString(), randomBytes(100_000)];
+    const sent = await Promise.all([
+      alice.send(to, "bare"), alice.post(to, file, { group: "é", name: "f.bin", confirm: true }), alice.post(to, "third", { group: "g" }),
+    ]);
+    await bob.work(() => Promise.reject(new Error("é".repeat(200))), { attempts: 2, workers: 4, untilEmpty: true });
+    const listed = await local.go("dead", "worker");
+    assert.deepEqual(listed.map(({ id }) => id).sort(), sent.map(({ id }) => id).sort());
+    for (const { from, dead } of listed) {
+      assert.deepEqual([from, dead.attempts, dead.reason], [alice.identity.toString(), 2, "é".repeat(127)]);
+    }
+    await assert.rejects(bob.deadList.retry("00".repeat(32)), /no such job/);
+
+    await bob.deadList.remove(sent[2]!.id);
+    await local.go("dead", "worker", "--retry", sent[1]!.id);
+    assert.deepEqual((await bob.deadList.jobs()).map(text), ["bare"]);
+    assert.equal(await bob.deadList.retryAll(), 1);
+    await bob.allow(alice.identity.toString());
+    const again = new Map<string, Job>();
+    await bob.work(async (job) => {
+      again.set(job.id, job);
+      if (!job.envelope) throw new BadJobError("again");
+      assert.ok(await bob.allows(job));
+      await bob.confirm(job);
+    }, { attempts: 1, untilEmpty: true });
+    const { from, data, envelope, attempt } = again.get(sent[1]!.id)!;
+    assert.deepEqual([from, envelope, attempt], [alice.identity.toString(), sent[1]!.envelope, 1]);
+    assert.ok(file.equals(data) && again.size === 2);
+    await alice.awaitConfirmation(to, sent[1]!.id);
+    assert.deepEqual((await local.go("dead", "worker")).map(({ text, dead }) => [text, dead.times]), [["bare", 2]]);
+    await bob.deadList.empty();
+    assert.deepEqual(await local.go("dead", "worker"), []);
+  });
+
+  test("a discard ends its sender's jobs, and bad options are refused", async (t) => {
+    const bob = await open(t);
+    await assert.rejects(bob.work(() => {}, { workers: 0 }), /whole numbers/);
+    await assert.rejects(bob.post(bob.identity.toString(), "x", { group: "x".repeat(129) }), /a group is at most/);
+    await post(t, bob.identity, "a1", "a2", "b1");
+    const had: string[] = [];
+    await bob.work(async (job) => {
+      if (had.push(text(job)) === 2) await bob.discard(() => true);
+      throw new RetryError(60_000);
+    }, { untilEmpty: true });
+    assert.deepEqual(had, ["a1", "b1"]);
+  });
+});

@@ -1,0 +1,190 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/gateway"
+)
+
+const workHelp = `Run a command for each of an identity's messages, with the content as its standard
+input. Each of a sender's groups keeps its order, and groups run side by side. See
+--group and --independent in "lanternet send". This is the same reader as recv.
+
+If the command exits with 0, the job is done. With 65 it goes to the dead list at
+once, as does a job whose deadline has passed: see "lanternet dead". Otherwise it is
+tried again, and the rest of its group waits. A job can run again after a crash.
+
+The command's environment has LANTERNET_JOB_ID, _FROM, _GROUP, _ATTEMPT, _NAME and
+_TYPE. Anyone can send to an identity, so have it check LANTERNET_JOB_FROM.
+
+With --json each attempt's result is printed, and the command's own output goes to
+standard error.`
+
+// exitBadJob is EX_DATAERR of sysexits.h.
+const exitBadJob = 65
+
+var errLapsed = errors.New("its deadline has passed")
+
+type workRun struct {
+	recvRun
+	config  client.WorkConfig
+	delay   time.Duration
+	command []string
+	inputs  string     // the directory of the running commands' inputs
+	output  sync.Mutex // guards stdout
+}
+
+// attemptsFlag is for the commands that run a work queue.
+func attemptsFlag(cmd *cobra.Command, attempts *int) {
+	cmd.Flags().IntVar(attempts, "attempts", 0,
+		"`number` of attempts after which a message goes to the dead list (default: 10 with a group, or else no limit)")
+}
+
+func workCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "work [NAME] -- COMMAND [ARG...]", Short: "Run a command for each message, as a work queue", Long: workHelp,
+		Example: "  lanternet work bob --workers 8 -- ./resize.sh",
+	}
+	w := &workRun{recvRun: recvRun{home: a.newHome(cmd)}}
+	w.nodeFlags(cmd)
+	f := cmd.Flags()
+	f.IntVar(&w.config.Workers, "workers", 1, "`number` of jobs that run at once")
+	attemptsFlag(cmd, &w.config.Attempts)
+	f.DurationVar(&w.delay, "delay", 0, "the wait after a failure (default: it doubles from 0.1s to 30s)")
+	f.BoolVar(&w.drain, "drain", false, "stop once the mailbox is empty, and each job is done or dead")
+	f.DurationVar(&w.timeout, "timeout", 0, "stop after this long; a failure if --drain is not done")
+	confirmAllFlag(cmd, &w.confirmAll)
+	deviceFlag(cmd, &w.device)
+	cmd.ValidArgsFunction = w.completeName
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		names := cmd.ArgsLenAtDash()
+		if names < 0 || names > 1 || names == len(args) {
+			return fail(exitUsage, errors.New("give at most one name, and then -- and a command"),
+				"as in `lanternet work bob -- ./job.sh`")
+		}
+		w.command = args[names:]
+		if err := w.check(); err != nil {
+			return err
+		}
+		if !cmd.Flags().Changed("delay") {
+			w.delay = client.Backoff
+		}
+		return w.run(cmd, append(args[:names:names], ownName)[0], w.workOn)
+	}
+	return cmd
+}
+
+func (w *workRun) check() error {
+	if w.config.Workers < 1 || w.config.Workers > gateway.MaxWorkers {
+		return fail(exitUsage, fmt.Errorf("--workers is %d", w.config.Workers), "give 1 to %d", gateway.MaxWorkers)
+	}
+	if w.delay > client.MaxDelay {
+		return fail(exitUsage, fmt.Errorf("--delay is %v", w.delay), "give at most %v", client.MaxDelay)
+	}
+	if _, err := exec.LookPath(w.command[0]); err != nil {
+		return fail(exitUsage, err, "for a line of shell, write `-- sh -c 'LINE'`")
+	}
+	return nil
+}
+
+func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq2[client.Letter, error]) error {
+	w.inputs = filepath.Join(w.state, "inputs")
+	_ = os.RemoveAll(w.inputs) // of a run that was killed; they only take room
+	if err := os.MkdirAll(w.inputs, 0o700); err != nil {
+		return err
+	}
+	queue, err := client.NewWorkQueue(c, w.config)
+	if err != nil {
+		return err
+	}
+	if err := queue.Work(ctx, letters, func(job *client.Job) error { return w.attempt(c, job) }); err != nil {
+		return w.ended(ctx, err)
+	}
+	return nil
+}
+
+// attempt runs a job, and settles it.
+func (w *workRun) attempt(c *client.Client, job *client.Job) error {
+	ctx := job.Context()
+	confirms, err := w.confirms(ctx, c, &job.Letter)
+	if err != nil {
+		return errors.Join(err, client.ErrNotAttempted)
+	}
+	switch {
+	case job.Incomplete || job.Confirmation != nil || isProbe(&job.Letter):
+		w.progress("passing over a confirmation, a probe or the end of a discarded file from %s", w.nameOf(job.From))
+		return w.answer(ctx, c, &job.Letter, confirms)
+	case job.Lapsed(time.Now()):
+		err = errLapsed
+	default:
+		err = w.execute(job)
+	}
+	if err != nil && ctx.Err() != nil {
+		return err
+	}
+	w.tell(job, err)
+	exit, exited := errors.AsType[*exec.ExitError](err)
+	switch {
+	case err == nil:
+		return w.answer(ctx, c, &job.Letter, confirms)
+	case errors.Is(err, errLapsed), exited && exit.ExitCode() == exitBadJob:
+		now, cancel := context.WithTimeout(ctx, 0) // the worker is free while the job's copy is on its way
+		defer cancel()
+		return job.Bury(now, err)
+	}
+	return job.GiveBack(w.delay, err)
+}
+
+// execute gives the command a file, and not a pipe, so that it never takes a part of the content for the whole.
+func (w *workRun) execute(job *client.Job) error {
+	input, err := os.CreateTemp(w.inputs, "")
+	if err != nil {
+		return errors.Join(err, client.ErrNotAttempted)
+	}
+	defer os.Remove(input.Name())
+	defer input.Close()
+	if _, err = io.Copy(input, job.Content()); err == nil {
+		_, err = input.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return errors.Join(err, client.ErrNotAttempted)
+	}
+	cmd := exec.CommandContext(job.Context(), w.command[0], w.command[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = input, w.stdout, w.stderr, os.Environ()
+	if w.json {
+		cmd.Stdout = w.stderr
+	}
+	for name, value := range map[string]string{
+		"ID": job.ID().String(), "FROM": job.From.String(), "GROUP": job.Group, "ATTEMPT": strconv.Itoa(job.Attempt),
+		"NAME": job.Name, "TYPE": job.Type,
+	} {
+		cmd.Env = append(cmd.Env, "LANTERNET_JOB_"+name+"="+strings.ReplaceAll(value, "\x00", "\uFFFD"))
+	}
+	return cmd.Run()
+}
+
+// tell reports an attempt's result.
+func (w *workRun) tell(job *client.Job, failure error) {
+	result := map[string]any{"id": job.ID(), "from": job.From, "group": job.Group, "attempt": job.Attempt}
+	if failure != nil {
+		result["error"] = failure.Error()
+		w.progress("attempt %d at %.8s from %s has failed: %v", job.Attempt, job.ID(), w.nameOf(job.From), failure)
+	}
+	w.output.Lock()
+	defer w.output.Unlock()
+	_ = w.print(result, func(io.Writer) {}) // the job has run all the same
+}
