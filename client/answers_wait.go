@@ -55,6 +55,9 @@ func (a *answers) take(ctx context.Context, key clientcore.AnswerKey, get answer
 	if err == nil {
 		err = a.c.config.load(&letter)
 	}
+	if err == nil && letter.Confirmation != nil { // it may have come before the receipt
+		a.c.Records.confirm(letter.Confirmation)
+	}
 	if err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -87,6 +90,9 @@ func (a *answers) add(l Letter) {
 	first := a.kept.Add(key, clientcore.KeptAnswer[Letter]{
 		Letter: l, Size: l.Size, Stream: l.Message.Stream, Before: l.before(), Last: l.Position.Number,
 	})
+	if first && l.Confirmation != nil {
+		a.c.Records.confirm(l.Confirmation)
+	}
 	if w := a.waiters[key]; first && w != nil && w.letter == nil {
 		w.letter = &l
 		close(w.come)

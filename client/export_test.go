@@ -17,9 +17,9 @@ func TransportOver(carrier remote.Carrier) *Transport { return &Transport{carrie
 
 // InterceptCommits puts a function in the place of the store's commits. Call it before the client has anything to save.
 func (c *Client) InterceptCommits(through func(commit func() error) (doubtful bool, err error)) {
-	c.store.write = func(db *boltfile.DB, writes []clientcore.Record) (bool, error) {
+	c.store.write = func(db *boltfile.DB, w writes) (bool, error) {
 		return through(func() error {
-			_, err := c.store.transact(db, writes)
+			_, err := c.store.transact(db, w)
 			return err
 		})
 	}

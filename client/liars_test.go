@@ -49,6 +49,7 @@ var responseOf = map[string]proto.Message{
 	"List": new(pb.ListResponse), "Marks": new(pb.MarksResponse), "Stamp": new(pb.StampResponse),
 	"Send": new(pb.SendResponse), "Read": new(pb.ReadResponse), "Prove": new(pb.ProveResponse), "Receipt": new(pb.ReceiptResponse),
 	"Explain": new(pb.ExplainResponse), "Ping": new(pb.PingResponse), "Acknowledge": new(pb.AcknowledgeResponse),
+	"History": new(pb.HistoryResponse), "Seal": new(pb.SealResponse),
 }
 
 var canonicalOf = map[protoreflect.Name]reflect.Type{

@@ -23,6 +23,8 @@ var migrations = []migration{
 	sumCopies,
 	// Format 5 adds groups to envelopes, which an earlier client cannot decode, and the records of a work queue.
 	func(*boltfile.Bucket, string) error { return nil },
+	// Format 6 adds the records of sent messages. Pending ones get theirs as they are restored.
+	func(*boltfile.Bucket, string) error { return nil },
 }
 
 // sumCopies makes format 4, in which a file's record has the hashes of its parts, once its copy has been whole.

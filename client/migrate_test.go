@@ -29,7 +29,7 @@ func TestAStoreIsMigratedWhollyOrNotAtAll(t *testing.T) {
 		if err != nil {
 			return "", err
 		}
-		records, err := s.load()
+		records, err := s.load(stateBucket)
 		if last := records[len(records)-1]; string(last.Key) == key {
 			marks = string(last.Value)
 		}
@@ -64,7 +64,7 @@ func ToFormat3(dir string) error {
 		return err
 	}
 	s := &store{db: db}
-	records, err := s.load()
+	records, err := s.load(stateBucket)
 	for i, r := range records {
 		switch r.Key[0] {
 		case tableOwner:
@@ -75,7 +75,7 @@ func ToFormat3(dir string) error {
 			records[i].Value = wire.Encode(wire.Func(p.codeLetter))
 		}
 	}
-	_, failure := s.transact(db, records)
+	_, failure := s.transact(db, writes{records: records})
 	return errors.Join(err, failure, db.Close())
 }
 

@@ -4,13 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"time"
 
-	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/steadyfile"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // tablePost has, by salt, each letter with an envelope that has not ended.
@@ -32,13 +31,12 @@ func (c *Client) Post(ctx context.Context, to Identity, envelope mail.Envelope, 
 
 // QueuePost is to Post what Queue is to Send.
 func (c *Client) QueuePost(ctx context.Context, to Identity, e mail.Envelope, content io.Reader) (*Sending, error) {
-	if e.Sent.IsZero() {
-		e.Sent = chain.Millis(time.Now())
-	}
-	return c.sender.queuePost(ctx, to, e, content)
+	return c.Records.QueuePost(ctx, "", to, e, content)
 }
 
-func (sd *sender) queuePost(ctx context.Context, to Identity, e mail.Envelope, content io.Reader) (*Sending, error) {
+func (sd *sender) queuePost(
+	ctx context.Context, key string, to Identity, e mail.Envelope, content io.Reader,
+) (*Sending, error) {
 	c := sd.c
 	if err := e.Check(); err != nil {
 		return nil, err
@@ -48,7 +46,7 @@ func (sd *sender) queuePost(ctx context.Context, to Identity, e mail.Envelope, c
 	if !c.config.Raw || e.Origin != (mail.Origin{}) { // a copy of a job is as secret as the job
 		p.opening.Seed = new(postSeed(c.config.Network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
-	sending, err := p.start(ctx, steadyfile.Reader(content))
+	sending, err := p.start(ctx, key, steadyfile.Reader(content))
 	if err != nil {
 		p.copy.remove()
 	}
@@ -95,7 +93,7 @@ func (p *post) save(value []byte) {
 }
 
 // start queues the first part.
-func (p *post) start(ctx context.Context, content io.Reader) (*Sending, error) {
+func (p *post) start(ctx context.Context, key string, content io.Reader) (*Sending, error) {
 	size, err := p.copy.write(content)
 	if err != nil {
 		return nil, err
@@ -108,6 +106,7 @@ func (p *post) start(ctx context.Context, content io.Reader) (*Sending, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.key = key
 	return p.c.sender.queue(ctx, p.to, d)
 }
 
@@ -118,13 +117,14 @@ func (p *post) draft(index int) (draft, error) {
 		return draft{}, err
 	}
 	plaintext := part.Plaintext()
-	payloadAt := func(stream mail.Stream, after mail.Position) ([]byte, error) {
+	payloadAt := func(stream mail.Stream, after mail.Position) ([]byte, *quorum.Hash, error) {
 		if index > 0 && (stream != p.stream || after.Number != p.opening.After.Number+uint64(index)) {
-			return nil, errAbandoned
+			return nil, nil, errAbandoned
 		}
-		return p.opening.payload(p.c.config.Network, p.to, stream, after, plaintext)
+		payload, err := p.opening.payload(p.c.config.Network, p.to, stream, after, plaintext)
+		return payload, p.opening.Seed, err
 	}
-	return draft{payloadAt: payloadAt, salt: p.opening.Salt, post: p, continues: index > 0}, nil
+	return draft{payloadAt: payloadAt, to: p.to, salt: p.opening.Salt, post: p, continues: index > 0}, nil
 }
 
 // enqueue notes a part that is about to be submitted, and returns what stands for it in the queue.
@@ -147,7 +147,7 @@ func (p *post) settle(first *mail.Message) {
 func (p *post) begin(o *outgoing) {
 	first := mail.Message{Stream: p.stream, After: p.opening.After, Salt: p.opening.Salt}
 	p.sending = o.newSending(clientcore.Signed{Message: first}, first.Content())
-	p.sending.Number, p.sending.post = p.last(), p
+	p.sending.Number, p.sending.post, p.sending.to = p.last(), p, p.to
 	if p.parts() > 1 {
 		p.startTransfer(o)
 	}

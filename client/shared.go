@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -27,24 +28,30 @@ func (c *Config) openStore() (*store, *quorum.Secret, error) {
 	return prepareStore(db, c.Slot, c.Dir, c.Network.ID, c.Secret)
 }
 
-// slotBucket names the bucket that has a slot's records.
-func slotBucket(slot uint8) []byte {
+// slotBucket names one of a slot's buckets.
+func slotBucket(name string, slot uint8) []byte {
 	if slot == 0 {
-		return []byte(stateBucket)
+		return []byte(name)
 	}
-	return fmt.Append(nil, stateBucket, slot)
+	return fmt.Append(nil, name, slot)
 }
 
 // moveState copies the directory's records to the application's file, unless that has some.
 func (c *Config) moveState(tx *boltfile.Tx) error {
-	bucket, err := tx.CreateBucketIfNotExists(slotBucket(c.Slot))
-	if err != nil || bucket.Get([]byte{tableOwner}) != nil {
+	state, err := tx.CreateBucketIfNotExists(slotBucket(stateBucket, c.Slot))
+	if err != nil || state.Get([]byte{tableOwner}) != nil {
 		return err
 	}
 	own, _, err := openStore(c.Dir, c.Network.ID, c.Secret)
 	if err != nil {
 		return err
 	}
-	records, err := own.load()
-	return errors.Join(err, own.close(), apply(bucket, records))
+	for _, name := range []string{stateBucket, sentBucket} {
+		records, unread := own.load(name)
+		bucket, unmade := tx.CreateBucketIfNotExists(slotBucket(name, c.Slot))
+		if err = cmp.Or(err, unread, unmade); err == nil {
+			err = apply(bucket, records)
+		}
+	}
+	return errors.Join(err, own.close())
 }

@@ -79,7 +79,7 @@ func NewWorkQueue(c *Client, config WorkConfig) (*WorkQueue, error) {
 	if config.Workers < 0 || config.Attempts < 0 {
 		return nil, errors.New("a work queue's workers and attempts cannot be negative")
 	}
-	saved, err := c.store.load()
+	saved, err := c.store.load(stateBucket)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +205,7 @@ func (q *WorkQueue) flush() {
 		}
 	}
 	if q.c.config.Dir != "" && len(effects.Records) > 0 {
-		q.c.store.add(effects.Records)
+		q.c.store.addApart(effects.Records)
 	}
 	for _, j := range effects.Dying {
 		if !j.IsDying() {

@@ -108,7 +108,8 @@ func (w *waiting) wait(ctx context.Context, confirmation bool) error {
 		}
 		return fail(exitPending, err, "do not send it again; `%s` goes on waiting", w.command(confirmation))
 	case confirmation:
-		err = w.confirmed(letter.Confirmation)
+		letter.From, letter.Answers = w.from, w.id
+		err = errors.Join(kept.keep(&letter), w.confirmed(letter.Confirmation)) // for `sent`
 	default:
 		w.readAs(w.home, w.as)
 		_, err = w.show(&letter)

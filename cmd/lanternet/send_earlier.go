@@ -84,10 +84,7 @@ func (s *sendRun) goOn(ctx context.Context, c *client.Client, write func(*sendRe
 	if s.receiptFile == "" {
 		return failed
 	}
-	if err := s.keptAll(); err != nil {
-		return errors.Join(failed, err)
-	}
-	return errors.Join(failed, s.writeEarlierReceipt(ctx, c))
+	return errors.Join(failed, s.writeReceipt(ctx, c))
 }
 
 func hasReceipt(ctx context.Context, m *client.Sending) bool {

@@ -3,14 +3,12 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 // refuseRecipients refuses words that their sender most likely meant as further recipients, and not as text.
@@ -43,40 +41,17 @@ func (h *home) hasIdentity(name string) bool {
 	return validName(name) && err == nil
 }
 
-// recipients is a directory with an empty file for each identity to which messages may be saved.
-// A saved message has only its recipient's address, which is a hash, and which no user would know.
-type recipients string
-
-func recipientsIn(dir string) recipients { return recipients(filepath.Join(dir, "recipients")) }
-
-// add syncs nothing and cannot fail, since without the file errors still give the address.
-func (r recipients) add(to client.Identity) {
-	path := filepath.Join(string(r), to.String())
-	_ = os.Mkdir(string(r), 0o700)
-	_ = os.WriteFile(path, nil, 0o600)
-	rawio.Inherit(string(r))
-	rawio.Inherit(path)
-}
-
-func (r recipients) list() map[address.Address]client.Identity {
-	entries, _ := os.ReadDir(string(r)) // with no directory there are none
-	known := map[address.Address]client.Identity{}
-	for _, entry := range entries {
-		if id, err := client.ParseIdentity(entry.Name()); err == nil {
-			known[id.Address()] = id
+// learnRecipients notes those of the saved messages. A message has only an address, which no user would know.
+func (s *sendRun) learnRecipients(c *client.Client) {
+	q := client.Query{States: []client.State{client.StatePending}, Limit: client.MaxPage}
+	for more := len(c.Pending()) > 0; more; more = q.Before > 0 {
+		page, _ := c.Records.List(q) // without it, errors still give the address
+		for _, r := range page.Records {
+			if r.To != (client.Identity{}) {
+				s.known.Store(r.Address, r.To)
+			}
 		}
-	}
-	return known
-}
-
-// prune drops the identities that have no pending message.
-func (r recipients) prune(pending []*client.Sending) {
-	known := r.list()
-	for _, m := range pending {
-		delete(known, m.Message.Stream.Recipient)
-	}
-	for _, id := range known {
-		_ = os.Remove(filepath.Join(string(r), id.String())) // the next run tries again
+		q.Before = page.Next
 	}
 }
 

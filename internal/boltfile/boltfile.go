@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -48,6 +49,25 @@ func Open(path string) (*DB, error) {
 		return nil, err
 	}
 	return &DB{db: db, location: locate(db)}, nil
+}
+
+// Peek reads from a file without the check of all of it, whose time grows with its size. So whatever is read must have
+// a checksum of its own. After an error other than ErrLocked, Open says what is wrong with the file.
+func Peek(path string, read func(*Tx) error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if crash := recover(); crash != nil {
+			err = fmt.Errorf("%w: %v", ErrDamaged, crash)
+		}
+	}()
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockWait, ReadOnly: true})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return ErrLocked
+	} else if err != nil {
+		return err
+	}
+	defer db.Close()
+	return (&DB{db: db}).View(read)
 }
 
 // check reads a whole file. Opened for reading only, bbolt looks at no more than the two pages that have checksums of their own.

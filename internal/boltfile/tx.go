@@ -3,6 +3,7 @@ package boltfile
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -63,9 +64,9 @@ func (d *DB) Update(do func(*Tx) error) error {
 		if err != nil {
 			return err
 		}
-		t := &Tx{tx, sum.Sequence()}
-		if err := do(t); err != nil {
-			return err
+		t := &Tx{tx: tx, sum: sum.Sequence()}
+		if err := do(t); err != nil || t.err != nil {
+			return errors.Join(err, t.err)
 		}
 		return sum.SetSequence(t.sum)
 	})
@@ -79,6 +80,7 @@ func (d *DB) Update(do func(*Tx) error) error {
 type Tx struct {
 	tx  *bolt.Tx
 	sum uint64
+	err error // of a Store
 }
 
 // ID is that of the commit which the transaction reads or makes.

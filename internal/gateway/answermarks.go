@@ -7,9 +7,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
-// bucketOf is where a journal has the answers of a kind.
-func bucketOf(k keylog.AnswerKind) []byte { return [...][]byte{replyBucket, confirmationBucket}[k] }
-
 // answerIn returns what a letter to some scope's identity answers, unless it is no answer.
 func answerIn(letter *client.Letter, scope string) (keylog.Answer, bool) {
 	a := keylog.Answer{Pair: keylog.Pair{Scope: scope, To: letter.From}, ID: letter.Answers, Kind: keylog.ReplyKind}

@@ -130,7 +130,7 @@ func TestTheAnswersOfAJournalAreMarked(t *testing.T) {
 	e.Receipt = &keylog.Receipt{ID: quorum.Hash{1}}
 	g.hear(keylog.Contents{Entries: []keylog.Entry{e}})
 	check(t, g.journal.adopt(&e))
-	check(t, g.journal.keepAnswer(replyBucket, answerKey(e.Receipt.ID, bob), []byte("{}")))
+	check(t, g.journal.keepAnswer(e.Receipt.ID, bob, keylog.ReplyKind, []byte("{}")))
 	_, err := g.keys.reconciler.sift(map[string]bool{"a": true})
 	check(t, err)
 	if due := g.keys.chores.take().answers; len(due) != 1 || !due[keylog.Answer{

@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
@@ -18,14 +17,14 @@ func (j *journal) keepConfirmation(f *mail.Confirmation) error {
 	if f == nil {
 		return nil
 	}
-	return j.keepAnswer(confirmationBucket, answerKey(f.Letter, client.Identity(f.Recipient)), wire.Encode(f))
+	return j.keepAnswer(f.Letter, client.Identity(f.Recipient), keylog.ConfirmationKind, wire.Encode(f))
 }
 
 // confirmation returns a delivered record's confirmation, or nil.
 func (j *journal) confirmation(r *record) (f *mail.Confirmation, err error) {
-	err = j.db.View(func(tx *boltfile.Tx) error {
-		value := tx.Bucket(confirmationBucket).Get(answerKey(r.Receipt.ID, r.To))
-		if len(value) <= len(awaited) {
+	err = j.view(func(b books) error {
+		value := b.answer(r.Receipt.ID, r.To, keylog.ConfirmationKind)
+		if value == nil {
 			return nil
 		}
 		f = new(mail.Confirmation)
@@ -66,7 +65,7 @@ func (g *Gateway) aboutAnswer(
 		if err != nil {
 			return err
 		}
-		if e, stage := g.keys.inLog(kept.Key); stage == keylog.Arrived && kept.Dossier == nil {
+		if e, stage := g.keys.inLog(kept.Key); stage == keylog.Arrived && !kept.hasFile() {
 			if err := g.journal.mustSave(g.journal.adopt(&e)); err != nil {
 				return err
 			}

@@ -22,65 +22,11 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// format4 writes a state whose journal has some keys pending, and whose client has a file of its own.
-func format4(t *testing.T, config Config, keys ...string) (salts []uint64) {
-	j, err := openJournal(config.Client.Dir, config.Client.Log)
-	check(t, err)
-	inner := config.Client
-	inner.Dir, inner.Hold = clientDir(inner.Dir), true
-	c, err := client.Open(inner)
-	check(t, err)
-	for _, key := range keys {
-		j.begin(posted(key, bob, nil))
-		sending, err := c.Send(t.Context(), bob, nil)
-		check(t, err)
-		salts = append(salts, sending.Message.Salt)
-	}
-	check(t, errors.Join(c.Close(), j.close()))
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 4) })
-	return salts
-}
-
 func (g *Gateway) saltOf(key string) uint64 {
 	if sending, ok := g.sender.sendings.Load(key); ok {
 		return sending.(*client.Sending).Message.Salt
 	}
 	return 0
-}
-
-func TestAStateOfFormat4(t *testing.T) {
-	t.Run("KeepsItsSignedMessages", func(t *testing.T) {
-		config := offline(t)
-		salts := format4(t, config, "a", "b")
-		for range 2 {
-			g := open(t, config)
-			if g.saltOf("a") != salts[0] || g.saltOf("b") != salts[1] {
-				t.Error("a message is signed anew")
-			}
-			check(t, errors.Join(g.Close(), os.RemoveAll(clientDir(config.Client.Dir))))
-		}
-	})
-	t.Run("IsRefusedWithoutItsClientsFile", func(t *testing.T) {
-		config := offline(t)
-		format4(t, config, "a")
-		check(t, os.Remove(filepath.Join(clientDir(config.Client.Dir), "client.db")))
-		for range 2 {
-			if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "is lost") {
-				t.Fatal(err)
-			}
-		}
-	})
-	t.Run("SkipsWhatANewerClientHasEnded", func(t *testing.T) {
-		g, stream := open(t, offline(t)), mail.Stream{Recipient: bob.Address(), Nonce: [8]byte{1}}
-		file := posted("file", bob, nil)
-		file.Envelope = &mail.Envelope{Size: 3 * mail.PartSize}
-		records, _ := g.journal.begin(posted("a", bob, nil), file, posted("b", bob, nil))
-		first := &mail.Message{Stream: stream, After: mail.Position{Number: 14}}
-		left, err := g.sender.skipEnded(queue{mark{stream.Nonce, 10}, records}, first)
-		if ended, _ := g.journal.get("file"); err != nil || len(left) != 1 || ended.State != unknown {
-			t.Errorf("%d records are left, and the file is %s: %v", len(left), ended.State, err)
-		}
-	})
 }
 
 // The journal is from any moment, and the rest of the directory from any other.
@@ -112,25 +58,6 @@ func TestEachKeyKeepsItsMessageInAnyBackup(t *testing.T) {
 	}
 }
 
-// The journal has the outcomes of two streams, and the client was killed before it had forgotten either.
-func TestAnOutcomeThatComesAgainEndsNoOtherKey(t *testing.T) {
-	config := offline(t)
-	for _, key := range []string{"a", "b", "c"} {
-		g := open(t, config)
-		check(t, errors.Join(g.sender.submit(posted(key, bob, nil)), g.Close()))
-	}
-	for range 2 {
-		g := open(t, config)
-		for _, sending := range g.client.Pending()[:2] {
-			g.sender.ended([]client.Outcome{{Message: sending.Message, Err: mail.ErrConflict}})
-		}
-		if r, _ := g.journal.get("c"); r.State != pending {
-			t.Fatalf("the last key is %s", r.State)
-		}
-		g.Close()
-	}
-}
-
 func TestABodyThatIsNotAsItWasPostedIsNotSent(t *testing.T) {
 	content := bytes.Repeat([]byte("x"), 200_000)
 	for name, harm := range map[string]func(string) error{
@@ -141,7 +68,7 @@ func TestABodyThatIsNotAsItWasPostedIsNotSent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := offline(t)
-			g, r := open(t, config), &record{Key: "a", To: bob, State: pending, Envelope: &mail.Envelope{Name: "f"}}
+			g, r := open(t, config), &record{Key: "a", To: bob, State: pending, draft: draft{Envelope: &mail.Envelope{Name: "f"}}}
 			g.sender.bodies().fill(r, bytes.NewReader(content))
 			g.journal.begin(r)
 			check(t, errors.Join(g.Close(), harm(g.sender.bodies().path(r.Body))))

@@ -83,7 +83,7 @@ func expired(cause error) context.Context {
 // Until the log has been read, the journal's word for that is enough.
 func (v *keyView) logged(r *record) bool {
 	_, stage := v.inLog(r.Key)
-	return r.State != delivered || stage >= keylog.Arrived || r.wasLogged && !v.keyLog.wasRead.Load()
+	return r.State != delivered || stage >= keylog.Arrived || r.Logged && !v.keyLog.wasRead.Load()
 }
 
 // awaitLogged waits until a record may be told.
@@ -137,7 +137,7 @@ func (v *keyView) learnOfCopies(ctx context.Context, key string) {
 	delivered := stage == keylog.Arrived
 	if !delivered && !v.keyLog.wasRead.Load() {
 		r, err := v.journal.get(key)
-		delivered = err == nil && r.wasLogged
+		delivered = err == nil && r.Logged
 	}
 	if delivered {
 		v.waitBriefly(ctx, func() { _ = v.reread(v.open) }) // it fails only as the gateway ends

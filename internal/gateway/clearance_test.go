@@ -9,15 +9,31 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/dossier"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
+	"github.com/lanternet/lanternet/internal/protocol/sent"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
-// end gives the first pending message an outcome.
-func (g *Gateway) end(outcome state) {
-	g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) {
-		r.State, r.Dossier = outcome, []byte("{}")
+// end gives the first pending record an outcome, as the client would. The client keeps the message.
+func (g *Gateway) end(outcome sent.State) { g.endAs(outcome, quorum.Hash{}) }
+
+func (g *Gateway) endAs(outcome sent.State, id quorum.Hash) {
+	_ = g.journal.change(func(b books) error {
+		first := b.Pending(nil)[0]
+		letter := sent.Letter{To: first.Address, Number: first.Number}
+		if outcome != delivered {
+			sent.GiveUp{Letter: letter, Reason: mail.ErrConflict, Time: time.Now()}.Apply(b.Ledger)
+			return nil
+		}
+		receipt := &mail.Receipt{Message: mail.Position{Hash: id}}
+		receipt.Attestation.Box = mail.Inbox
+		sent.Deliver{Letter: letter, Proof: &dossier.Dossier{Receipt: receipt, Made: time.Now()}}.Apply(b.Ledger)
+		kept := b.Get(first.Serial)
+		b.Enqueue(kept, sent.NotQueued) // no anchor answers
+		b.Put(kept)
+		return nil
 	})
 }
 
@@ -50,7 +66,7 @@ func (g *Gateway) expect(t *testing.T, status int, method string, content ...str
 func TestTheLogGivesTheOutcomeThatTheClientCannotLearn(t *testing.T) {
 	g := open(t, offline(t))
 	g.sender.submit(posted("a", bob, []byte("hello")))
-	g.sender.ended([]client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}})
+	g.end(unknown)
 	g.keys.reread = func(context.Context) error { g.hear(receiptOfA); return nil }
 	r, err := g.sender.follow(t.Context(), expired(errNoReceiptYet), "a")
 	if err != nil || r.State != delivered || r.Contested {

@@ -31,7 +31,7 @@ func (g *Gateway) startConfirmer() error {
 	main := &g.config.Client
 	dir := filepath.Join(main.Dir, "confirmations")
 	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log,
-		Beside: g.client, Dir: dir, DB: g.journal.db.Lend(), Slot: 1, FilesOnDisk: true}
+		Beside: g.client, Dir: dir, DB: g.journal.db.Lend(), Slot: 1, FilesOnDisk: true, Keep: client.Keep{For: client.Never}}
 	g.confirmer.all, g.confirmer.opened = g.config.ConfirmAll, make(chan struct{})
 	hasRun, err := g.journal.hasConfirmer()
 	if err == nil && (hasRun || exists(dir)) { // before format 7 its records were in the directory

@@ -13,7 +13,7 @@ import (
 func TestAGatewayDoesNotSendWhatHasRottedInItsJournal(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
-	if _, err := g.journal.begin(&record{Key: "a", To: bob, Content: []byte("pay 100"), State: pending}); err != nil {
+	if _, err := g.journal.begin(&record{Key: "a", To: bob, draft: draft{Content: []byte("pay 100")}, State: pending}); err != nil {
 		t.Fatal(err)
 	}
 	g.Close()

@@ -17,7 +17,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
@@ -38,9 +37,8 @@ func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 	if query.Has("answers") && e.Answers.UnmarshalText([]byte(query.Get("answers"))) != nil {
 		return nil, badRequest("answers is not the ID of a message, which has 64 hexadecimal digits")
 	}
-	if query.Has("deadline") && e.Deadline.UnmarshalText([]byte(query.Get("deadline"))) != nil {
-		const text = "deadline is %q, and not a time such as 2027-01-08T17:00:00Z; in a URL, write + as %%2B"
-		return nil, badRequest(text, query.Get("deadline"))
+	if e.Deadline, err = timeIn(query, "deadline"); err != nil {
+		return nil, err
 	}
 	if e.Confirm, err = strconv.ParseBool(query.Get("confirm")); err != nil && query.Has("confirm") {
 		return nil, badRequest("confirm is %q, and neither true nor false", query.Get("confirm"))
@@ -132,12 +130,10 @@ func (b bodies) write(r *record, content io.Reader) (int64, error) {
 }
 
 // sweep removes the bodies that no pending record has.
-func (b bodies) sweep(queues map[address.Address]queue) {
+func (b bodies) sweep(pending []*record) {
 	needed := map[string]bool{}
-	for _, q := range queues {
-		for _, r := range q.records {
-			needed[r.Body] = true
-		}
+	for _, r := range pending {
+		needed[r.Body] = true
 	}
 	entries, _ := os.ReadDir(string(b)) // with no directory there are none
 	for _, entry := range entries {
@@ -180,19 +176,11 @@ func (s *sender) mend(r *record, sending *client.Sending) error {
 
 // queue gives the client a record's message.
 func (s *sender) queue(ctx context.Context, r *record) (*client.Sending, error) {
-	sending, err := s.queueContent(ctx, r)
-	if err == nil {
-		s.salts.Store(r.Key, sending.Message.Salt)
-	}
-	return sending, err
-}
-
-func (s *sender) queueContent(ctx context.Context, r *record) (*client.Sending, error) {
 	switch {
 	case r.Envelope == nil:
-		return s.client.Queue(ctx, r.To, r.Content)
+		return s.client.Records.Queue(ctx, r.Key, r.To, r.Content)
 	case r.Body == "":
-		return s.client.QueuePost(ctx, r.To, *r.Envelope, bytes.NewReader(r.Content))
+		return s.client.Records.QueuePost(ctx, r.Key, r.To, *r.Envelope, bytes.NewReader(r.Content))
 	}
 	body, err := s.bodies().open(r)
 	if err != nil {
@@ -200,31 +188,5 @@ func (s *sender) queueContent(ctx context.Context, r *record) (*client.Sending, 
 	}
 	defer body.Close()
 	// The digest has been checked, so the client need not watch the file for a writer.
-	return s.client.QueuePost(ctx, r.To, *r.Envelope, struct{ io.Reader }{body})
-}
-
-// dossierOf returns an outcome's receipt, if that is for a record's message. All the client's work waits while a
-// message is encrypted again. So one that this run has signed is known by its salt, and a file by its envelope, which
-// has its size and the millisecond of its post.
-func (s *sender) dossierOf(r *record, outcome *client.Outcome) (*client.Dossier, error) {
-	config := &s.config.Client
-	salt, _ := s.salts.Load(r.Key)
-	receipted := outcome.Err == nil && outcome.Delivery.Receipt.Message == outcome.Message.Position(config.Network)
-	if receipted && salt == outcome.Message.Salt {
-		d := outcome.Delivery.Dossier()
-		if d.Opening == nil {
-			d.Opening = client.NewOpening(config.Network, config.Secret, &outcome.Message, r.Content)
-		}
-		d.Network = config.Network.ID
-		return d, nil
-	}
-	if r.Body == "" || outcome.Err != nil {
-		return outcome.Dossier(config.Network, config.Secret, r.To, r.Content)
-	}
-	d := outcome.Delivery.Dossier()
-	d.Network = config.Network.ID
-	if d.Opening == nil || !bytes.Equal(wire.Encode(d.Opening.Envelope), wire.Encode(r.Envelope)) {
-		return nil, errors.New("the receipt is for other content")
-	}
-	return d, nil
+	return s.client.Records.QueuePost(ctx, r.Key, r.To, *r.Envelope, struct{ io.Reader }{body})
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -140,42 +139,17 @@ func (pending formerUses) doubted(keys *keylog.Set) (doubted []string) {
 	return doubted
 }
 
-// migrateJournal brings a journal from format 1, or from nothing, to format 2.
-func migrateJournal(tx *boltfile.Tx) error {
-	return errors.Join(migrateReposts(tx), migrateDoubted(tx))
-}
-
-// migrateDoubted gives their true state to the records that were saved as refused, and told as unknown.
-func migrateDoubted(tx *boltfile.Tx) error {
-	var keys [][]byte
-	err := tx.Bucket(recordBucket).ForEach(func(key, value []byte) error {
-		if bytes.Contains(value, []byte(`"Doubted":true`)) {
-			keys = append(keys, bytes.Clone(key))
-		}
-		return nil
-	})
-	for _, key := range keys {
-		r, failure := read(tx, key)
-		if failure != nil {
-			return failure
-		}
-		r.State, r.Reason = unknown, "outcome unknown: another copy of the gateway may have sent the message"
-		err = errors.Join(err, write(tx, r))
-	}
-	return err
-}
-
 // migrateReposts takes in the posts of keys that were pending. One is a message only if that record has gone since.
 func migrateReposts(tx *boltfile.Tx) error {
 	type repost struct {
-		Record record
+		Record oldRecord
 		Posts  []formerUse
 	}
 	reposts, err := tx.CreateBucketIfNotExists([]byte("reposts"))
 	if err != nil {
 		return err
 	}
-	var records []*record
+	var records []*oldRecord
 	err = reposts.ForEach(func(_, value []byte) error {
 		var p repost
 		err := json.Unmarshal(value, &p)
@@ -186,9 +160,9 @@ func migrateReposts(tx *boltfile.Tx) error {
 		return err
 	})
 	for _, r := range records {
-		old, failure := read(tx, []byte(r.Key))
-		if isUnused(old, failure) {
-			failure = enqueue(tx, r)
+		old, failure := readOld(tx, []byte(r.Key))
+		if failure == nil && (old == nil || old.State == refused.String()) {
+			failure = enqueueOld(tx, r)
 		}
 		err = errors.Join(err, failure, reposts.Delete([]byte(r.Key)))
 	}

@@ -70,19 +70,17 @@ func editJournal(t *testing.T, config Config, edit func(*boltfile.Tx)) {
 
 func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 	config := offline(t)
-	g := open(t, config)
-	g.sender.submit(posted("pending", bob, nil))
-	g.Close()
+	format4(t, config, "pending")
 	editJournal(t, config, func(tx *boltfile.Tx) {
 		tx.Bucket(formatBucket).Delete(formatBucket)
-		doubted := map[string]any{"Key": "doubted", "State": refused, "Doubted": true}
-		put(tx.Bucket(recordBucket), []byte("doubted"), doubted)
+		put(tx.Bucket(recordBucket), []byte("doubted"), oldRecord{Key: "doubted", State: "refused", Doubted: true})
+		reposts, _ := tx.CreateBucketIfNotExists([]byte("reposts"))
 		for _, key := range []string{"pending", "reposted"} {
-			repost := map[string]any{"Record": record{Key: key, To: bob, State: pending}, "Posts": []formerUse{{1, 2}}}
-			put(tx.Bucket([]byte("reposts")), []byte(key), repost)
+			repost := map[string]any{"Record": oldRecord{Key: key, To: bob, State: "pending"}, "Posts": []formerUse{{1, 2}}}
+			put(reposts, []byte(key), repost)
 		}
 	})
-	g = open(t, config)
+	g := open(t, config)
 	for key, want := range map[string]int{"pending": 202, "reposted": 202, "doubted": http.StatusGone} {
 		if got := g.call("GET", "http://localhost/v1/messages/"+key+"?wait=0", ""); got.Code != want {
 			t.Errorf("%s gives %d, want %d: %s", key, got.Code, want, got.Body)
@@ -96,9 +94,9 @@ func TestAJournalOfFormat1IsMigrated(t *testing.T) {
 func TestAJournalOfALaterFormatIsRefused(t *testing.T) {
 	config := offline(t)
 	open(t, config).Close()
-	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 10) })
+	editJournal(t, config, func(tx *boltfile.Tx) { put(tx.Bucket(formatBucket), formatBucket, 11) })
 	_, err := Open(config)
-	if err == nil || !strings.Contains(err.Error(), "has format 10, and this build reads 1 to 9") {
+	if err == nil || !strings.Contains(err.Error(), "has format 11, and this build reads 1 to 10") {
 		t.Error(err)
 	}
 }

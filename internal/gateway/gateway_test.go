@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"net"
@@ -85,41 +84,23 @@ func TestOneKeyMakesOneMessage(t *testing.T) {
 	}
 }
 
-// The state is that of a crash in which each store is ahead of the other: the client still
-// holds a message whose outcome is in the journal, and the journal one that the client never saw.
-func TestResumingSendsOnlyWhatTheClientLacks(t *testing.T) {
+// The gateway is killed after it has saved a record, and before the client has signed its message.
+func TestResumingSignsOnlyWhatTheClientLacks(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
-	for _, key := range []string{"ended", "held"} {
-		if err := g.sender.submit(posted(key, bob, []byte("the same"))); err != nil {
-			t.Fatal(err)
-		}
-	}
-	first := []client.Outcome{{Message: g.client.Pending()[0].Message, Err: mail.ErrConflict}}
-	g.sender.ended(first)
-	g.journal.begin(&record{Key: "unseen", To: bob, Digest: sha256.Sum256(nil), State: pending})
+	check(t, g.sender.submit(posted("held", bob, []byte("the same"))))
+	salt := g.saltOf("held")
+	g.journal.begin(posted("unseen", bob, []byte("the same")))
 	g.Close()
 
 	g = open(t, config)
-	g.sender.ended(first)
-	if sent := g.client.Sent(bob); sent != 3 {
-		t.Errorf("%d messages were sent, want 3", sent)
+	if sent := g.client.Sent(bob); sent != 2 || g.saltOf("held") != salt {
+		t.Errorf("%d messages were sent, want 2", sent)
 	}
-	for key, want := range map[string]state{"ended": unknown, "held": pending, "unseen": pending} {
-		if r, err := g.journal.get(key); err != nil || r.State != want {
-			t.Errorf("%s: got %+v, %v, want %s", key, r, err, want)
+	for number, key := range []string{"held", "unseen"} {
+		if r, err := g.journal.get(key); err != nil || r.State != pending || r.kept.Number != uint64(number+1) {
+			t.Errorf("%s: got %+v, %v", key, r, err)
 		}
-	}
-}
-
-func TestAReceiptForOtherContentIsNotGiven(t *testing.T) {
-	g := open(t, offline(t))
-	g.sender.submit(posted("a", bob, []byte("hello")))
-	outcome := client.Outcome{Message: g.client.Pending()[0].Message}
-	outcome.Delivery.Receipt.Attestation.Stream = outcome.Message.Stream
-	g.sender.ended([]client.Outcome{outcome})
-	if r, _ := g.journal.get("a"); r.State != unknown || r.Receipt != nil {
-		t.Errorf("got %+v", r)
 	}
 }
 

@@ -64,6 +64,8 @@ type choreList struct {
 	taken *chores // the last, as far as settling needs them
 	next  *chores
 	wake  chan struct{}
+	// unoffered has the keys, with their scopes, whose messages can be withdrawn: see withdrawal.go.
+	unoffered map[string]bool
 }
 
 func newChores() *chores {
@@ -71,7 +73,7 @@ func newChores() *chores {
 }
 
 func newChoreList() *choreList {
-	return &choreList{taken: newChores(), next: newChores(), wake: make(chan struct{}, 1)}
+	return &choreList{taken: newChores(), next: newChores(), wake: make(chan struct{}, 1), unoffered: map[string]bool{}}
 }
 
 // add changes the next chores, and returns a channel that is closed once they are settled.
@@ -87,6 +89,9 @@ func (l *choreList) take() *chores {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	taken := l.next
+	for _, h := range taken.held {
+		delete(l.unoffered, h.owner.keys.scope+h.record.Key)
+	}
 	l.taken, l.next = &chores{answers: taken.answers, done: taken.done}, newChores()
 	return taken
 }

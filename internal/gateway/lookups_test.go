@@ -156,6 +156,7 @@ func TestAGatewayThatRestartsInAnOutageGivesItsReceipts(t *testing.T) {
 		g := open(t, config)
 		g.expect(t, http.StatusAccepted, "POST", "hello")
 		g.sender.ended([]client.Outcome{receiptFor(config, g.client.Pending()[0])})
+		g.end(delivered)
 		g.hear(said)
 		check(t, g.Close())
 		g = open(t, config)
@@ -167,7 +168,7 @@ func TestAGatewayThatRestartsInAnOutageGivesItsReceipts(t *testing.T) {
 
 // receiptFor returns a message's outcome, with a receipt that no section has signed.
 func receiptFor(config Config, s *client.Sending) client.Outcome {
-	o := client.Outcome{Message: s.Message}
+	o := client.Outcome{Message: s.Message, Number: s.Number}
 	o.Delivery.Key, o.Delivery.Receipt.Message = new(chain.Key), s.Message.Position(config.Client.Network)
 	return o
 }

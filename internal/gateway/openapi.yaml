@@ -57,6 +57,28 @@ paths:
                   identity: {$ref: "#/components/schemas/Identity"}
                   network: {$ref: "#/components/schemas/Hash"}
   /v1/messages:
+    get:
+      operationId: list
+      summary: A page of the messages that this gateway's state has, the newest first. Deleted keys are not among them.
+      parameters:
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Identity"}}
+        - {name: state, in: query, explode: false, schema: {type: array, items: {enum: [delivered, pending, refused, unknown]}}}
+        - {name: since, in: query, description: The earliest `time`., schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: The first `time` that is left out., schema: {type: string, format: date-time}}
+        - {name: before, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The page. It may have fewer than `limit` messages, and still have a `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [messages]
+                properties:
+                  messages: {type: array, items: {$ref: "#/components/schemas/Listed"}}
+                  next: {type: string, description: Left out on the last page.}
+        "400": {$ref: "#/components/responses/Error", description: A parameter is malformed.}
     post:
       operationId: send
       summary: Send a message, and wait for its receipt.
@@ -149,7 +171,14 @@ paths:
         "503": {$ref: "#/components/responses/Error", description: The key log cannot be read. Ask again.}
     delete:
       operationId: forget
-      summary: Forget a message and its receipt. Its key is then spent, unless it was refused. It waits until the network has that.
+      summary: Erase a message's record, receipt and answers. Its key is then spent, unless it was refused. It waits until the network has that.
+      parameters:
+        - name: withdraw
+          in: query
+          description: >-
+            Also takes back a pending message, if this run of the gateway has saved it and has not yet offered it to the
+            key log. It then waits at most 5 s for the network. Until that has the deletion, an earlier backup would send the message.
+          schema: {type: boolean, default: false}
       responses:
         "204": {description: It is forgotten.}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
@@ -425,7 +454,7 @@ components:
       description: "Refused: nothing was sent. Post it again later, with the same key."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Unknown:
-      description: "Outcome unknown: the message can get no receipt, or another copy of the gateway has it. The gateway will not send it again."
+      description: "Outcome unknown: the message can get no receipt, or another copy of the gateway has it. Post it again to have that copy's message repeated."
       content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
     Error:
       description: The call failed.
@@ -452,6 +481,17 @@ components:
             signers: {type: integer}
             members: {type: integer}
             verified: {type: string, format: date-time, description: When the gateway verified it.}
+    Listed:
+      allOf:
+        - $ref: "#/components/schemas/Message"
+        - type: object
+          required: [time]
+          properties:
+            time: {type: string, format: date-time, description: When the gateway saved it.}
+            ended: {type: string, format: date-time}
+            envelope: {type: object, description: "Its type, name, sent, answers, deadline, confirm and size, as in a Letter."}
+            stamped: {type: boolean, description: Its receipt file has a stamp.}
+            confirmed: {type: string, format: date-time}
     Mailbox:
       type: object
       description: An empty list is left out.

@@ -35,6 +35,11 @@ func (s *sender) awaitSending(ctx context.Context, key string) (*record, error) 
 			trouble = cmp.Or(s.diagnose(context.WithoutCancel(ctx), sending), trouble)
 		}
 	}
+	if saved && hasEnded(value.(*client.Sending)) {
+		if err := s.journal.mustSave(s.client.Records.Sync()); err != nil {
+			return nil, err
+		}
+	}
 	if errors.Is(trouble, client.ErrWithdrawn) {
 		trouble = errNoReceiptYet // if the key is still pending, its message has been signed anew
 	}

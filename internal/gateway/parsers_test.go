@@ -8,8 +8,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
@@ -24,9 +24,9 @@ var oddDeadlines = []string{
 // checkStorable has a record go through the journal, the log and an envelope's encoding.
 func checkStorable(t *testing.T, j *journal, r *record) {
 	var kept *record
-	check(t, j.change(func(tx *boltfile.Tx) (err error) {
-		check(t, enqueue(tx, r))
-		kept, err = read(tx, []byte(r.Key))
+	check(t, j.change(func(b books) (err error) {
+		check(t, b.add(r, time.Now()))
+		kept, err = b.read(r.Key)
 		check(t, err)
 		return errUnchanged
 	}))

@@ -5,12 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
-
-// loggedBucket has the keys whose receipts a log has had. Those may be told after a start, before the log is read.
-var loggedBucket = []byte("logged")
 
 // reconciler follows an identity's delivered keys until the log has their receipts. It then notes that in the journal,
 // and has the log mark the answers that the journal has. No caller waits for either.
@@ -67,20 +63,24 @@ func (r *reconciler) run(ctx context.Context) error {
 
 // sift takes from a set the keys that the log has as arrived or spent. It returns those that the journal is to note.
 func (r *reconciler) sift(waiting map[string]bool) (unnoted []string, err error) {
-	err = r.journal.db.View(func(tx *boltfile.Tx) error {
+	err = r.journal.view(func(b books) error {
 		for key := range waiting {
 			e, stage := r.keyLog.keys.Get(r.scope + key)
 			if stage >= keylog.Arrived {
 				delete(waiting, key)
 			}
-			if stage != keylog.Arrived || tx.Bucket(recordBucket).Get([]byte(key)) == nil {
+			if stage != keylog.Arrived {
 				continue
 			}
-			if tx.Bucket(loggedBucket).Get([]byte(key)) == nil {
+			known, err := b.read(key)
+			if err != nil {
+				continue // it has been deleted, or only the log has it
+			}
+			if !known.Logged {
 				unnoted = append(unnoted, key)
 			}
-			for _, kind := range []keylog.AnswerKind{keylog.ReplyKind, keylog.ConfirmationKind} {
-				if len(tx.Bucket(bucketOf(kind)).Get(answerKey(e.Receipt.ID, e.To))) > len(awaited) {
+			for kind := range keylog.AnswerKind(answerKinds) {
+				if b.answer(e.Receipt.ID, e.To, kind) != nil {
 					r.noteAnswer(keylog.Answer{Pair: e.Pair(), ID: e.Receipt.ID, Kind: kind})
 				}
 			}
@@ -91,10 +91,11 @@ func (r *reconciler) sift(waiting map[string]bool) (unnoted []string, err error)
 }
 
 func (j *journal) noteLogged(keys []string) error {
-	return j.db.Update(func(tx *boltfile.Tx) (err error) {
+	return j.change(func(b books) (err error) {
 		for _, key := range keys {
-			if tx.Bucket(recordBucket).Get([]byte(key)) != nil { // it may have been deleted meanwhile
-				err = errors.Join(err, tx.Bucket(loggedBucket).Put([]byte(key), []byte{1}))
+			if r, gone := b.read(key); gone == nil { // it may have been deleted meanwhile
+				r.Logged = true
+				err = errors.Join(err, b.write(r))
 			}
 		}
 		return err

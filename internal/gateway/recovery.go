@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/dossier"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
+	"github.com/lanternet/lanternet/internal/protocol/sent"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -33,11 +35,7 @@ func placeOf(s *client.Sending, e *mail.Envelope) *keylog.Place {
 
 // receiptOf returns what a delivery says of the message at a position, which is that delivery's or leads to it.
 func receiptOf(d *client.Delivery, at mail.Position) *keylog.Receipt {
-	a := &d.Receipt.Attestation
-	return &keylog.Receipt{
-		ID: at.Hash, Number: at.Number, Verified: d.At.UTC().Truncate(time.Millisecond), // as the log has it
-		Key: a.Key.String(), Signers: a.Certificate.Signers.Len(), Members: len(d.Key.Roster),
-	}
+	return (*keylog.Receipt)(sent.Summarize(&dossier.Dossier{Receipt: &d.Receipt, Key: d.Key, Made: d.At}, at))
 }
 
 // coveredBy returns the claims that lead to a delivery, with their receipts.

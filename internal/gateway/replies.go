@@ -10,23 +10,9 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/boltfile"
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/quorum"
 )
-
-// replyBucket has the first reply to each delivered record, by ID and recipient, since the network drops a reply once
-// it is acknowledged. It is an Event. That of a file has no payload.
-var replyBucket = []byte("replies")
-
-// openReplies makes that bucket, with places for the records of a journal that had none. Its sequence says that is done.
-func openReplies(tx *boltfile.Tx) error {
-	bucket, err := tx.CreateBucketIfNotExists(replyBucket)
-	if err != nil || bucket.Sequence() > 0 {
-		return err
-	}
-	_, err = bucket.NextSequence()
-	return errors.Join(err, eachRecord(tx, awaitAnswers))
-}
 
 // isReply reports whether a letter is a whole reply that its section has proved.
 func isReply(letter *client.Letter) bool {
@@ -45,13 +31,13 @@ func (j *journal) keepReply(letter *client.Letter) error {
 	if err != nil {
 		return err
 	}
-	return j.keepAnswer(replyBucket, answerKey(letter.Answers, letter.From), event)
+	return j.keepAnswer(letter.Answers, letter.From, keylog.ReplyKind, event)
 }
 
 // reply returns a delivered record's reply, or nil.
 func (j *journal) reply(r *record) (e *Event, err error) {
-	err = j.db.View(func(tx *boltfile.Tx) error {
-		if value := tx.Bucket(replyBucket).Get(answerKey(r.Receipt.ID, r.To)); len(value) > len(awaited) {
+	err = j.view(func(b books) error {
+		if value := b.answer(r.Receipt.ID, r.To, keylog.ReplyKind); value != nil {
 			return json.Unmarshal(value, &e)
 		}
 		return nil

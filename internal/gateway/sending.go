@@ -93,16 +93,17 @@ func (s *sender) submit(records ...*record) error {
 	defer s.turns.take(to)()
 	turn := s.turns.of(to)
 	fresh, err := s.journal.begin(records...)
+	s.keys.chores.noteUnoffered(s.keys.scope, fresh)
 	switch {
 	case err != nil || len(fresh) == 0:
 		return s.journal.mustSave(err)
 	case full && !slices.ContainsFunc(fresh, func(r *record) bool { return r.repeats }):
-		return s.journal.mustSave(s.journal.refuseAll(fresh, errLogFull))
+		return s.refuse(errLogFull, fresh...)
 	case len(fresh) <= turn.room:
 		turn.unsent, turn.room = append(turn.unsent, fresh...), turn.room-len(fresh)
 		return nil
 	case len(turn.unsent) > 0:
-		return s.journal.mustSave(s.journal.refuseAll(fresh, errBacklog))
+		return s.refuse(errBacklog, fresh...)
 	}
 	return s.hand(patience, fresh)
 }
@@ -113,7 +114,7 @@ func (s *sender) hand(patience context.Context, records []*record) error {
 	for len(records) > 0 {
 		first, err := s.queue(patience, records[0])
 		if err != nil {
-			return s.journal.mustSave(s.journal.refuseAll(records, err))
+			return s.refuse(err, records...)
 		}
 		handed := []held{{records[0], first, s}}
 		for _, r := range records[1:min(len(records), maxHanded)] {
@@ -129,4 +130,10 @@ func (s *sender) hand(patience context.Context, records []*record) error {
 		records = records[len(handed):]
 	}
 	return nil
+}
+
+// refuse ends records that the client has not taken.
+func (s *sender) refuse(reason error, records ...*record) error {
+	s.keys.chores.noteEnded(s.keys.scope, records)
+	return s.journal.mustSave(s.journal.refuse(reason, records...))
 }

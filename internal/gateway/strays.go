@@ -13,12 +13,15 @@ import (
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
+	"github.com/lanternet/lanternet/internal/protocol/sent"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 // A stray is an answer to a message of which the journal has no receipt. The answer may have overtaken that receipt,
 // or another copy of the gateway may have sent the message. The network drops an answer once it is acknowledged, so
-// each stray is saved before the program gets it, and a record takes up its strays with its receipt.
+// each stray is saved before the program gets it, and counts as its record's once that has its receipt.
 //
 // Anyone can send strays, so they are sorted now and then. Every message is in the key log before it leaves. So a
 // reading of the log that begins after a stray has come shows every key that the stray can belong to.
@@ -26,82 +29,100 @@ import (
 // sortEvery is how many strays come between two sortings.
 const sortEvery = 256
 
-// strayBucket has the strays by answerKey and the name of their bucket. Each value starts with a serial number.
+// strayBucket has the strays by answerKey and the name of their kind. Each value starts with a serial number.
 var strayBucket = []byte("strays")
 
-// awaited stands in the place of an answer that has not come.
-const awaited = "-"
+const answerKinds = 2
+
+func nameOf(kind keylog.AnswerKind) []byte {
+	return [answerKinds][]byte{replyBucket, confirmationBucket}[kind]
+}
 
 func answerKey(id quorum.Hash, recipient client.Identity) []byte {
 	return append(id[:], recipient[:]...)
 }
 
-// keepAnswer saves the first answer of a kind to a message: in its place if it has one, and otherwise as a stray.
-func (j *journal) keepAnswer(kind, key, answer []byte) error {
-	return j.change(func(tx *boltfile.Tx) error {
-		strays, place := tx.Bucket(strayBucket), tx.Bucket(kind).Get(key)
-		switch {
-		case string(place) == awaited:
-			return tx.Bucket(kind).Put(key, answer)
-		case place != nil, strays.Get(slices.Concat(key, kind)) != nil:
+func strayKey(id quorum.Hash, from client.Identity, kind keylog.AnswerKind) []byte {
+	return append(answerKey(id, from), nameOf(kind)...)
+}
+
+// answer returns the first answer of a kind to a message, or nil. A reply is an Event, which for a file has no payload.
+func (b books) answer(id quorum.Hash, from client.Identity, kind keylog.AnswerKind) []byte {
+	if value := b.Bucket(strayBucket).Get(strayKey(id, from, kind)); value != nil {
+		return bytes.Clone(value[8:])
+	}
+	switch kept := b.WithID(id, from.Address()); {
+	case kept == nil:
+	case kind == keylog.ReplyKind:
+		return b.Annex(kept, sent.Reply)
+	case kept.Confirmation != nil:
+		return wire.Encode(kept.Confirmation)
+	}
+	return nil
+}
+
+// setAnswer gives a record an answer. The record must then be saved.
+func (b books) setAnswer(kept *sent.Record, kind keylog.AnswerKind, answer []byte) {
+	if kind == keylog.ReplyKind {
+		b.SetAnnex(kept, sent.Reply, answer)
+	} else if f := new(mail.Confirmation); wire.Decode(answer, f) == nil { // it always is one
+		kept.Confirmation = f
+	}
+}
+
+// keepAnswer saves the first answer of a kind to a message: with its record if it has one, and otherwise as a stray.
+func (j *journal) keepAnswer(id quorum.Hash, from client.Identity, kind keylog.AnswerKind, answer []byte) error {
+	return j.change(func(b books) error {
+		if b.answer(id, from, kind) != nil {
 			return errUnchanged
 		}
+		if kept := b.WithID(id, from.Address()); kept != nil {
+			b.setAnswer(kept, kind, answer)
+			b.Put(kept)
+			return nil
+		}
+		strays := b.Bucket(strayBucket)
 		serial, err := strays.NextSequence()
 		value := append(binary.BigEndian.AppendUint64(nil, serial), answer...)
-		return errors.Join(err, strays.Put(slices.Concat(key, kind), value))
+		return errors.Join(err, strays.Put(strayKey(id, from, kind), value))
 	})
 }
 
-// mayBeConfirmed reports whether a delivered message may have asked for a confirmation. The log does not say.
-func (r *record) mayBeConfirmed() bool {
-	return r.Dossier == nil || r.Envelope != nil && r.Envelope.Confirm
-}
-
-// missingPlaces returns the buckets that lack a place for a record's answers.
-func missingPlaces(tx *boltfile.Tx, r *record) [][]byte {
-	if r.Receipt == nil {
-		return nil
-	}
-	kinds := [][]byte{replyBucket}
-	if r.mayBeConfirmed() {
-		kinds = append(kinds, confirmationBucket)
-	}
-	key := answerKey(r.Receipt.ID, r.To)
-	return slices.DeleteFunc(kinds, func(kind []byte) bool { return tx.Bucket(kind).Get(key) != nil })
-}
-
-// awaitAnswers makes the places for a record's answers if it is delivered, and moves its strays there.
-func awaitAnswers(tx *boltfile.Tx, r *record) (err error) {
-	for _, kind := range missingPlaces(tx, r) {
-		strays, key, answer := tx.Bucket(strayBucket), answerKey(r.Receipt.ID, r.To), []byte(awaited)
-		if value := strays.Get(slices.Concat(key, kind)); value != nil {
-			answer = bytes.Clone(value[8:])
-			err = errors.Join(err, strays.Delete(slices.Concat(key, kind)))
+// takeUpStrays moves a record's strays into it, and reports whether it has had any.
+func (b books) takeUpStrays(kept *sent.Record) (taken bool) {
+	for kind := keylog.AnswerKind(0); kind < answerKinds && kept.Receipt != nil; kind++ {
+		strays, key := b.Store(strayBucket), strayKey(kept.Receipt.ID, client.Identity(kept.To), kind)
+		if value, found := strays.Get(key); found {
+			b.setAnswer(kept, kind, value[8:])
+			b.Put(kept)
+			strays.Delete(key)
+			taken = true
 		}
-		err = errors.Join(err, tx.Bucket(kind).Put(key, answer))
 	}
-	return err
+	return taken
 }
 
-// adopt saves the record of a key whose receipt the log has, so that the key's answers have places.
+// adopt saves the record of a key whose receipt the log has, so that the key's answers have their place.
 func (j *journal) adopt(e *keylog.Entry) error {
-	return j.change(func(tx *boltfile.Tx) error {
+	return j.change(func(b books) error {
 		_, key := keylog.SplitScope(e.Key)
-		r, err := read(tx, []byte(key))
+		r, err := b.read(key)
 		switch {
 		case isUnused(r, err):
 			r = &record{Key: key}
-			r.adopt(e)
 		case errors.Is(err, errSpent):
 			return errUnchanged
 		case err != nil:
 			return err
-		case r.State == unknown:
-			r.adopt(e)
-		case len(missingPlaces(tx, r)) == 0:
+		case r.State != unknown && b.takeUpStrays(r.kept):
+			return nil
+		case r.State != unknown:
 			return errUnchanged
 		}
-		return errors.Join(awaitAnswers(tx, r), write(tx, r))
+		r.adopt(e)
+		err = b.write(r)
+		b.takeUpStrays(b.WithKey(key))
+		return err
 	})
 }
 
@@ -142,12 +163,15 @@ func (j *journal) unsorted() (count uint64, err error) {
 	return count, err
 }
 
-// endSorting drops some strays.
+// endSorting drops some strays, but for those that records take up.
 func (j *journal) endSorting(dropped []stray) error {
-	return j.db.Update(func(tx *boltfile.Tx) error {
-		strays := tx.Bucket(strayBucket)
-		err := tx.Bucket(formatBucket).Put(sortedKey, binary.BigEndian.AppendUint64(nil, strays.Sequence()))
+	return j.change(func(b books) error {
+		strays := b.Bucket(strayBucket)
+		err := b.Bucket(formatBucket).Put(sortedKey, binary.BigEndian.AppendUint64(nil, strays.Sequence()))
 		for _, s := range dropped {
+			if kept := b.WithID(s.answers, s.from.Address()); kept != nil {
+				b.takeUpStrays(kept)
+			}
 			err = errors.Join(err, strays.Delete(s.key))
 		}
 		return err
@@ -231,10 +255,10 @@ func (v *keyView) unreceipted() (counts map[address.Address]int, ids map[quorum.
 			ids[e.Place.Position.Hash] = true
 		}
 	}
-	return counts, ids, v.journal.db.View(func(tx *boltfile.Tx) error {
-		return tx.Bucket(queueBucket).ForEach(func(place, _ []byte) error {
-			counts[address.Address(place)]++
-			return nil
-		})
+	return counts, ids, v.journal.view(func(b books) error {
+		for _, kept := range b.Pending(nil) {
+			counts[kept.Address]++
+		}
+		return nil
 	})
 }

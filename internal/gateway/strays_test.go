@@ -50,11 +50,7 @@ func TestAnswersThatComeBeforeTheirReceiptAreKept(t *testing.T) {
 	post := func(g *Gateway) {
 		g.call("POST", "http://localhost/v1/messages?wait=0&confirm=true&to="+bob.String(), "", "Idempotency-Key", "a")
 	}
-	deliver := func(g *Gateway) {
-		g.journal.end([]client.Outcome{{Message: g.client.Pending()[0].Message}}, func(r *record, _ *client.Outcome) {
-			r.State, r.Dossier, r.Receipt = delivered, []byte("{}"), done.Receipt
-		})
-	}
+	deliver := func(g *Gateway) { g.endAs(delivered, idOfA) }
 	nothing := func(*Gateway) {}
 	for name, journal := range map[string]struct{ before, after func(*Gateway) }{
 		"Absent":    {nothing, nothing},

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
@@ -51,24 +50,27 @@ func (s *sender) outOfTurn(claim *keylog.Entry, onItsWay func(key string) bool) 
 	return fmt.Sprintf("%s, behind that of the key %s; post that again first, or delete it", reasonClaimed, earlier)
 }
 
-// takeOverQueue has the claims among the last records of a recipient's queue repeated, and the others signed anew.
+// takeOverQueue has the claims among a recipient's unsigned records repeated, and the others signed anew.
 // The records stay pending meanwhile, and new posts wait behind them, so that no free key overtakes a claimed one.
 // No caller's wait has a part in it. The caller has the recipient's turn.
-func (s *sender) takeOverQueue(to client.Identity, count int) error {
+func (s *sender) takeOverQueue(to client.Identity) error {
 	var records []*record
-	err := s.journal.db.View(func(tx *boltfile.Tx) (err error) {
-		records, err = lastQueued(tx, to, count)
+	err := s.journal.view(func(b books) (err error) {
+		records, err = b.unsigned(to)
 		return err
 	})
 	if err != nil {
 		return s.journal.mustSave(err)
 	}
-	if !slices.ContainsFunc(records, s.isClaimed) {
-		return s.signAnew(to, count)
+	switch turn := s.turns.of(to); {
+	case turn.repeating:
+		turn.unsent = records
+	case slices.ContainsFunc(records, s.isClaimed):
+		turn.unsent, turn.room, turn.repeating = records, maxBatch, true
+		go s.repeatClaims(to)
+	default:
+		return s.signAnew(to)
 	}
-	turn := s.turns.of(to)
-	turn.unsent, turn.room, turn.repeating = records, maxBatch, true
-	go s.repeatClaims(to)
 	return nil
 }
 
@@ -105,14 +107,14 @@ func (s *sender) repeatClaims(to client.Identity) {
 func (s *sender) nextClaimed(to client.Identity, ended *record) (*record, keylog.Entry) {
 	defer s.turns.take(to)()
 	turn := s.turns.of(to)
-	turn.unsent = slices.DeleteFunc(turn.unsent, func(r *record) bool { return r == ended })
+	turn.unsent = slices.DeleteFunc(turn.unsent, func(r *record) bool { return ended != nil && r.Key == ended.Key })
 	for _, r := range turn.unsent {
 		if claim, claimed := s.claimOf(r); claimed {
 			return r, claim
 		}
 	}
 	rest := turn.unsent
-	if turn.repeating = false; s.signAnew(to, len(rest)) == nil { // or the gateway is closed
+	if turn.repeating = false; s.signAnew(to) == nil { // or the gateway is closed
 		for _, r := range rest {
 			s.dropBody(r.Key, r.Body)
 		}
@@ -133,12 +135,9 @@ func (s *sender) takeOver(r *record, claim *keylog.Entry) {
 // endRepeat gives a pending record the outcome of its claim.
 func (j *journal) endRepeat(queued *record, e *keylog.Entry, reason string) error {
 	r := *queued
-	return j.db.Update(func(tx *boltfile.Tx) error {
-		err := tx.Bucket(queueBucket).Delete(r.queueKey()) // before its recipient can change
-		r.adopt(e)
-		r.Reason = cmp.Or(reason, r.Reason)
-		return errors.Join(err, finish(tx, &r))
-	})
+	r.adopt(e)
+	r.Reason = cmp.Or(reason, r.Reason)
+	return j.change(func(b books) error { return b.write(&r) })
 }
 
 var errNoOrigin = errors.New("its claim is from an earlier release, and lacks the envelope's time")
@@ -201,8 +200,9 @@ func (s *sender) firstBefore(claim *keylog.Entry, onItsWay func(key string) bool
 		if r.Stream == at.Stream {
 			return r.Number() == 0 || r.Number() >= at.Number()
 		}
-		salt, _ := s.salts.Load(r.key)
-		return at.Number() > 1 || salt == r.salt || orders[r.Stream] > at.Order
+		sending, signed := s.sendings.Load(r.key)
+		own := signed && sending.(*client.Sending).Message.Salt == r.salt
+		return at.Number() > 1 || own || orders[r.Stream] > at.Order
 	})
 	if len(rivals) == 0 {
 		return "", false

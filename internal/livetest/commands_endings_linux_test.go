@@ -125,11 +125,11 @@ func fullPipeForErrorsKeepsNoCommandFromEnding(l *live) {
 	}
 }
 
-// A directory among the notes of wanted receipts stands for a disk that fails once the message has left.
+// A directory in the receipt's place stands for a disk that fails once the message has left.
 func sendDoesNotFailWhatItDelivered(l *live) {
-	obstacle := l.obstructReceipts()
+	obstacle := l.obstruct("receipt.json")
 	code, said := l.attempt("invoice", nil, "send", "bob", "--receipt", "receipt.json")
-	l.check(os.Remove(obstacle))
+	l.check(os.RemoveAll(obstacle))
 	if arrived := l.letters(); arrived != 1 || code != exitPending && code != exitSaved {
 		l.Errorf("%d messages have arrived, and send exited with %d: %s", arrived, code, said)
 	}

@@ -2,12 +2,10 @@ package livetest
 
 import (
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
@@ -17,29 +15,20 @@ func (l *live) writeFile(name, content string) {
 	l.check(os.WriteFile(filepath.Join(l.dir, name), []byte(content), 0o600))
 }
 
-// obstructReceipts puts an entry among the notes of wanted receipts, and returns its path. The entry is a pipe while
-// send checks the notes at its start, and from then on a directory, which cannot be read.
-func (l *live) obstructReceipts() string {
-	obstacle := filepath.Join(l.stateOf("me", "send"), "receipts", "0.json")
-	l.check(os.MkdirAll(filepath.Dir(obstacle), 0o700))
-	l.check(syscall.Mkfifo(obstacle, 0o600))
-	go func() {
-		pipe, err := os.OpenFile(obstacle, os.O_WRONLY, 0)
-		_, writing := pipe.WriteString("{}")
-		if err := errors.Join(err, writing, os.Remove(obstacle), os.Mkdir(obstacle, 0o700), pipe.Close()); err != nil {
-			l.Error(err)
-		}
-	}()
+// obstruct puts a directory that is not empty in a file's place, and returns its path.
+func (l *live) obstruct(name string) string {
+	obstacle := filepath.Join(l.dir, name)
+	l.check(os.MkdirAll(filepath.Join(obstacle, "entry"), 0o700))
 	return obstacle
 }
 
-// owe has a message delivered, and leaves its receipt unwritten. An entry that cannot be read stands for a kill.
+// owe has a message delivered, and leaves its receipt unwritten.
 func (l *live) owe(to, text, receipt string) {
-	obstacle := l.obstructReceipts()
+	obstacle := l.obstruct(receipt)
 	if code, said := l.attempt(text, nil, "send", to, "--receipt", receipt); code != exitPending && code != exitSaved {
 		l.Fatalf("send exited with %d: %s", code, said)
 	}
-	l.check(os.Remove(obstacle))
+	l.check(os.RemoveAll(obstacle))
 	l.lanternet(0, "", "send", "--resume")
 	l.writeFile(text, text)
 }

@@ -20,6 +20,8 @@ func TestWhatSendSaves(t *testing.T) {
 	for name, test := range map[string]func(*live){
 		"an interrupted pipeline sends no fragment": interruptedPipelineSendsNoFragment,
 		"the next send takes saved mail along":      nextSendTakesSavedMailAlong,
+		"sent lists it, and gives its receipts":     sentListsMessagesAndGivesReceipts,
+		"an earlier release's notes become records": oldNotesBecomeRecords,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), patience)

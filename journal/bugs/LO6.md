@@ -11,6 +11,6 @@ State: fixed.
 **Fix.** The client keeps its records in the journal's file: see [the decision](../gateway-state.md). While an earlier state is migrated, records whose messages a newer client has forgotten take their outcomes from the log.
 Reading the pairing showed one more fault. After a kill, an outcome that came again from an earlier stream ended the next key. Such messages are now known by their salts.
 
-**Test.** `TestApplications/a_gateway_is_backed_up_while_it_runs`, `TestEachKeyKeepsItsMessageInAnyBackup`, `TestAStateOfFormat4` and `TestAnOutcomeThatComesAgainEndsNoOtherKey`.
+**Test.** `TestApplications/a_gateway_is_backed_up_while_it_runs`, `TestEachKeyKeepsItsMessageInAnyBackup`, `TestAStateOfFormat4` and `TestAJournalOfFormat9`.
 
 **Cost.** The journal has format 5, and the Go client has `Config.DB`. The two no longer commit side by side. A backup of format 4 whose `client.db` is the older file still lacks the messages that were signed in between.

@@ -8,7 +8,7 @@ func gatewayMutants() []mutant {
 		box       = "internal/gateway/logmailbox.go"
 		writers   = "internal/gateway/logwriters.go"
 		clearance = "internal/gateway/clearance.go"
-		journal   = "internal/gateway/journal.go"
+		journal   = "internal/gateway/record.go"
 	)
 	model := inPackage("gateway", "TestCopiesAgree")
 	return []mutant{
@@ -99,7 +99,7 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: its journal forgets a deleted key",
-			journal, "cmp.Or(checkUnspent(tx, string(key)), errNoSuchKey)", "errNoSuchKey",
+			journal, "cmp.Or(b.checkUnspent(key), errNoSuchKey)", "cmp.Or(errNoSuchKey)",
 			inPackage("gateway", "TestADeletedKeyIsSpent"), "gets 202",
 		},
 	}

@@ -118,7 +118,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a message has no salt",
-			"client/outgoing.go", "Salt: d.salt", "Salt: 0",
+			"client/outgoing.go", "Salt: d.salt, Rank", "Salt: 0, Rank",
 			client("MemoryIsRolledBack"), "is not in the mailbox",
 		},
 		{

@@ -16,11 +16,17 @@ func (in Release) apply(m *Machine) {
 	m.sender.changed(in.Stream)
 }
 
-// Withdraw forgets a stream's last Count messages, which must be held, and all its identity's later streams to the recipient.
+// Withdraw forgets a stream's last Count messages, which must be held or Unseen, and all its identity's later streams to the recipient.
 // Nothing more may be submitted to any of them.
 type Withdraw struct {
 	Stream *Stream
 	Count  int
+}
+
+// Unseen reports whether no node can have seen the messages. That excludes restored ones, which their earlier client
+// may have shown, or the original if the records are a copy.
+func (in Withdraw) Unseen() bool {
+	return in.Count > 0 && len(in.Stream.queue)-in.Count >= in.Stream.doubtful()
 }
 
 func (in Withdraw) apply(m *Machine) {
@@ -40,8 +46,12 @@ func (s *Stream) withdraw(count int) {
 		s.m.save(s.identity, s.messageKey(q.Position.Number), nil)
 		s.bytes -= len(q.Message.Payload)
 	}
-	if s.queue, s.held = slices.Delete(s.queue, kept, len(s.queue)), s.held-count; kept == 0 {
+	released := count > s.held // a courier may have them in a batch that it is saving
+	s.queue, s.held = slices.Delete(s.queue, kept, len(s.queue)), max(s.held-count, 0)
+	if kept == 0 {
 		s.m.sender.stop(s)
+	} else if released {
+		s.restart()
 	}
 }
 

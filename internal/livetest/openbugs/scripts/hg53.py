@@ -1,4 +1,4 @@
-"""The record of a receipt that is still to be written is cut short. In the control it is whole."""
+"""An earlier release's note of a receipt that is still to be written is cut short. In the control it is whole."""
 
 import os
 
@@ -8,8 +8,11 @@ from rig import CONTROL, IDENTITIES, identity, local, network, run
 def show() -> str | None:
     network()
     identity("bob")
-    assert local.call("send", "bob", "first", "--receipt", "/dev/null/receipt.json").returncode == 3
-    (record,) = IDENTITIES.glob("me/*/receipts/*.json")
+    local.must("send", "bob", "first")
+    (state,) = IDENTITIES.glob("me/send-*")
+    record = state / "receipts" / "1.json"
+    record.parent.mkdir()
+    record.write_text('{"File": "/dev/null/receipt.json", "Number": 1, "Content": "Zmlyc3Q="}')
     if not CONTROL:
         os.truncate(record, 50)
     sends = [local.report("send", "bob", str(i)) for i in range(5)]

@@ -23,7 +23,7 @@ def show() -> str | None:
     if CONTROL:
         send.wait()
     else:
-        assert until(20, lambda: any("Dossier" in kept.read_text() for kept in home.glob("*/receipts/*.json")), 0.001)
+        assert until(20, lambda: "delivered" in Path("send.log").read_text(), 0.001)
     send.send_signal(signal.SIGSTOP)  # so that the copy is a snapshot
     shutil.copytree(home, "backup")
     send.send_signal(signal.SIGCONT)

@@ -1,18 +1,18 @@
-package gateway
+package client
 
 import (
 	"context"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
-	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/sent"
 )
 
 // A stamp ends when its anchors retire, unless a revision seals it. Once the receipt's key has expired too, only a
 // renewal helps. A renewal has a later date, so the seal is asked for first, and the former receipt is kept.
 
 // stampHasEnded reports whether a stamped receipt is no proof without a seal that it lacks.
-func stampHasEnded(n *chain.Network, d *client.Dossier) bool {
+func stampHasEnded(n *chain.Network, d *Dossier) bool {
 	now := time.Now()
 	if d.Stamp == nil || now.Before(d.Stamp.Stamp.Ends(n)) || n.Latest().Expired(now) {
 		return false
@@ -37,7 +37,7 @@ func endedTerms(n *chain.Network) (count uint64) {
 
 // renew has lapsed receipts renewed. It leaves those whose stamps have ended, unless the members deny them a seal.
 func (s *stamper) renew(ctx context.Context, n *chain.Network, lapsed []*keptReceipt) (sealing, renewing error) {
-	var due, ended []*client.Dossier
+	var due, ended []*Dossier
 	for _, kept := range lapsed {
 		if d := kept.dossier; stampHasEnded(n, d) && !d.NeedsStamp(n) {
 			ended, kept.former = append(ended, d), d.File()
@@ -45,25 +45,25 @@ func (s *stamper) renew(ctx context.Context, n *chain.Network, lapsed []*keptRec
 			due = append(due, d)
 		}
 	}
-	sealing = s.client.Stamp(ctx, ended...)
+	sealing = s.c.Stamp(ctx, ended...)
 	n = s.network()
 	for _, d := range ended {
 		if sealing == nil && stampHasEnded(n, d) {
 			due = append(due, d)
 		}
 	}
-	return sealing, s.client.Renew(ctx, due...)
+	return sealing, s.c.Renew(ctx, due...)
 }
 
 // sealedFormer returns the receipt that a record had before its renewal, if the seal has come after all, or else nil.
-func (s *stamper) sealedFormer(ctx context.Context, r *record) *client.Dossier {
+func (s *stamper) sealedFormer(ctx context.Context, r *sent.Record) *Dossier {
 	if r.Former == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, closingTime)
+	ctx, cancel := context.WithTimeout(ctx, completeStampTime)
 	defer cancel()
-	former, err := client.ParseDossier(r.Former)
-	if err != nil || s.client.Stamp(ctx, former) != nil {
+	former, err := ParseDossier(r.Former)
+	if err != nil || s.c.Stamp(ctx, former) != nil {
 		return nil
 	}
 	if finding, err := former.Verify(s.network()); err != nil || !finding.Sealed {
