@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -90,7 +91,10 @@ type userLetter struct {
 	written  time.Duration
 	hash     quorum.Hash // under which it was first read
 
+	number uint64 // of its last part, as Stream.Count counts
+
 	saved, released, receipt bool
+	shown                    bool  // to a node
 	given                    error // why its sender gave it up
 }
 
@@ -189,6 +193,7 @@ type clientStore struct {
 	files   map[*userLetter]filePlace // that are being sent
 	endings map[quorum.Hash][]byte
 	acked   map[*userLetter]bool
+	ledger  *kv.Memory
 	// These two are what the records of a work queue should say.
 	ended    map[*userLetter]bool
 	attempts map[*userLetter]int
@@ -196,14 +201,14 @@ type clientStore struct {
 
 func newClientStore() *clientStore {
 	return &clientStore{
-		map[string][]byte{}, map[*userLetter]filePlace{}, map[quorum.Hash][]byte{}, map[*userLetter]bool{},
+		map[string][]byte{}, map[*userLetter]filePlace{}, map[quorum.Hash][]byte{}, map[*userLetter]bool{}, kv.NewMemory(),
 		map[*userLetter]bool{}, map[*userLetter]int{},
 	}
 }
 
 func (s *clientStore) clone() *clientStore {
 	return &clientStore{
-		maps.Clone(s.records), maps.Clone(s.files), maps.Clone(s.endings), maps.Clone(s.acked),
+		maps.Clone(s.records), maps.Clone(s.files), maps.Clone(s.endings), maps.Clone(s.acked), s.ledger.Clone(),
 		maps.Clone(s.ended), maps.Clone(s.attempts),
 	}
 }

@@ -182,6 +182,7 @@ func (us *users) settle() {
 		}
 	}
 	for _, d := range us.devices() {
+		d.session.do(func() { d.session.save(d.checkRecords) })
 		d.session.do(func() { d.session.stamp(false) })
 	}
 	flushed := map[*session]bool{}
@@ -306,15 +307,19 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 		times(3, us.disaster)
 	}
 	w.log.Info("sim: " + description)
-	settle := us.settle
+	settle, keys := us.settle, &keyLogCopies{w: w, dice: newDice(seed, 12)}
 	if draw.Jobs {
 		settle = us.hire(pick(d, []float64{1, 3}), p.span).settle
 	} else {
 		us.live(2+d.IntN(3), pick(d, []float64{3, 6, 12}), pick(d, []int{100_000, 400_000, 2 << 20}), p.span)
 	}
+	if seed%4 == 1 && !disastrous && !draw.Jobs {
+		keys.start(p.span)
+	}
 	w.Run(p.span)
 	if w.Heal(); !w.failed() {
 		settle()
+		keys.settle()
 	}
 	result := w.finish()
 	result.Mix, result.RealSize = description, p.Params.MinSeats == Full().MinSeats

@@ -67,6 +67,7 @@ func (sd *sessionSender) open(s *session, restored []*clientcore.Stream) {
 	for _, l := range slices.SortedFunc(maps.Keys(files), func(a, b *userLetter) int { return a.id - b.id }) {
 		sd.beginFile(sd.latest[l.to.address], l, files[l])
 	}
+	sd.checkRestored()
 	for _, to := range s.device.all {
 		sd.releaseSoon(to)
 		s.do(func() { sd.advance(to) })
@@ -178,6 +179,7 @@ func (sd *sessionSender) submitFirst(o *sessionStream, l *userLetter) {
 		sd.beginFile(o, l, filePlace{o.core.Name(), o.core.Tail().Number, o.core.Count() + 1})
 		sd.savePlace(o.file)
 	}
+	sd.recordBegin(o, l)
 	sd.submit(o, l, 0)
 	l.released = !sd.s.device.holds
 	sd.s.save(func() {
@@ -216,6 +218,7 @@ func (sd *sessionSender) burst(o *sessionStream, f *fileSending) {
 func (sd *sessionSender) releaseSoon(to *user) {
 	s, dice := sd.s, sd.s.device.dice
 	if !s.device.holds {
+		sd.regretSoon(to)
 		return
 	}
 	s.w.after(dice.between(0, 300*time.Millisecond), func() {
@@ -272,6 +275,7 @@ func (sd *sessionSender) end(o *sessionStream, l *userLetter, err error) {
 		o.file = nil
 		s.disk.attached = append(s.disk.attached, func(store *clientStore) { delete(store.files, l) })
 	}
+	sd.recordFailure(l, err)
 	l.receipt, l.given = l.receipt || err == nil, cmp.Or(l.given, err)
 	switch {
 	case err == nil:
@@ -290,6 +294,7 @@ func (sd *sessionSender) hear(result clientcore.Result) {
 		if last := o.queue[count-1]; len(r.Beyond) == 0 {
 			sd.keepReceipt(last, &r)
 		}
+		sd.recordReceipts(o.queue[:count], &r)
 		sd.forget(o, count, nil)
 	case clientcore.Passed:
 		sd.forget(r.Stream.Owner.(*sessionStream), r.Count, nil)

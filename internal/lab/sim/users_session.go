@@ -126,6 +126,7 @@ func (s *session) take(effects *clientcore.Effects) {
 	for _, result := range effects.Results {
 		s.hearResult(result)
 	}
+	s.device.noteShown(effects.Calls)
 	disk := &s.disk
 	changes, savers := disk.attached, disk.savers
 	disk.attached, disk.savers = nil, nil
@@ -194,6 +195,10 @@ func (s *session) kill() {
 	for _, run := range s.onDeath {
 		run()
 	}
+	s.hangUpAll()
+}
+
+func (s *session) hangUpAll() {
 	for _, id := range slices.Sorted(maps.Keys(s.calls)) {
 		s.calls[id].hangUp()
 	}

@@ -115,3 +115,14 @@ func TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed(t *testing.T) {
 		t.Error(w.violation)
 	}
 }
+
+func TestCopiesOfAGatewayGrantEachKeyOnce(t *testing.T) {
+	t.Parallel()
+	w := fewUsers(1, 0).w
+	keys := &keyLogCopies{w: w, dice: newDice(1, 12)}
+	keys.start(3 * time.Minute)
+	w.Run(3 * time.Minute)
+	if keys.settle(); w.failed() || len(keys.told) < 40 {
+		t.Fatalf("%d keys have had a 200: %v", len(keys.told), w.violation)
+	}
+}
