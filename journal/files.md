@@ -65,6 +65,31 @@ The size stays, since it just meets the aim on the 20 Mbit/s that a node should 
 
 For the 64 MiB, `send` took 30 MiB of memory, `recv` 3.5 s and 37 MiB, and `verify` 0.7 s and 38 MiB.
 
+## A file in idle sections
+
+**The problem.** On loopback a part costs about as much as a small message, so the bursts never had more than one or two. With four nodes on two cores, 20 MiB took 10.2 s as a file and 2.1 s as plain messages. With 25 nodes a file of 20 MB took 17 s. The pace spared other mail even where there was none.
+
+| Design | Why not |
+|---|---|
+| Let a burst hold others up by 100 ms at least | On loopback that is five times their wait, whether or not anyone is there. Not built. |
+| An option for private networks | Nobody would find it, and such a network has other mail too. Not built. |
+| Let leaders and voters put small mail first | It would also tame bulk sent as plain messages. It needs a queue in every round, relay and connection. Not built. |
+| **A receipt says how long ago either end had mail of another stream** | Chosen. A node keeps one stream's name and two times. A liar can only make a file go as fast as plain messages may. |
+
+In idle sections a burst grows fourfold up to the stream's window, while it takes under a second or four single parts' time. Mail from before the file counts for a second, and mail beside it for 30 s.
+So the first message that comes into an idle section can wait for one such burst, and those after it meet the old pace. Sections that only relay are not asked.
+
+`BenchmarkFile` has 25 nodes and the clients on two cores of a busy machine, with disks in memory. Each figure is one run.
+
+| Bystander's pause | 20 MiB as messages | As a file | Bystander's p50 and p99: alone | Beside the messages | Beside the file |
+|---|---|---|---|---|---|
+| No bystander | 13.3, 11.3, 14.2 s | 9.8, 5.6, 10.2 s | | | |
+| Up to 100 ms | 15.5 s | 24.3 s | 20 and 33 ms; 23 and 255 | 2,124 and 3,317 | 38 and 154 |
+| Up to 4 s | 12.4 s | 23.9 s | 27 and 27 ms; 23 and 29 | 1,107 and 1,850 | 39 and 200 |
+
+With four nodes and the commands, a file took 2.3 and 2.4 s right after messages that took 3.8 and 2.5.
+On shared cores a bystander's p99 still more than doubles, as it did before: a single part does that.
+
 ## Answers
 
 A waiting sender looks on in its own mailbox. A mailbox for each request, as other systems have, would not race with the identity's reader. But it opens a stream for each reply, and a late reply would reach nobody.

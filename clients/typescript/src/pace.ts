@@ -5,14 +5,39 @@ export const maxParts = 32;
 /** After a slow burst, the next rest / window² have no more parts. The rest doubles each time, up to longestRest. */
 const [firstRest, longestRest] = [8, 256];
 
+/** Sections are idle firstQuiet after other mail from before a file, and laterQuiet after any that came beside it. */
+const [firstQuiet, laterQuiet] = [1000, 30_000];
+
+/** A burst in idle sections may fill the stream's window, if it takes at most idleBurst, or idleFactor single parts' time. */
+const [idleParts, idleBurst, idleFactor] = [64, 1000, 4];
+
 export class Pace {
+  /** The parts of a burst beside other mail. */
   window = 1;
+  /** And while the sections are idle. */
+  private idle?: number;
+  /** When the first burst left. */
+  private began?: number;
   /** The time of one part. It is a moving average, since receipts differ by a third anyway. */
   private single = Infinity;
   /** Zero until a burst has been slow. */
   private rest = 0;
   /** It begins with three single parts. */
   private resting = 2;
+
+  get parts(): number {
+    return this.idle ?? this.window;
+  }
+
+  /** Takes when a burst left, how long it took, and the time since other mail that its receipt gives. */
+  step(left: number, took: number, quiet: number): void {
+    const sent = this.parts;
+    this.began ??= left;
+    if (this.idle === undefined) this.burstTook(took);
+    const idle = quiet >= (quiet < left - this.began ? laterQuiet : firstQuiet);
+    const fitting = Math.floor((sent * Math.max(idleBurst, idleFactor * this.single)) / Math.max(took, 1e-6));
+    this.idle = idle ? Math.min(Math.max(fitting, 1), idleFactor * sent, idleParts) : undefined;
+  }
 
   burstTook(took: number): void {
     if (3 * took < 2 * this.single) this.single = took; // that was timed in a bad moment

@@ -21,6 +21,7 @@ const Attested = {
   proof: [2, "bytes"],
   path: [3, { prefix: [1, "string"], took: [3, { seconds: [1, "uint"], nanos: [2, "uint"] }] }, "repeated"],
   recounted: [7, "bytes", "repeated"],
+  quiet: [8, "uint"],
 } as const;
 
 export const Send = {

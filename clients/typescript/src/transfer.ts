@@ -88,7 +88,7 @@ export class Transfer {
     const { to, envelope, salt, seed } = this.saved;
     const first = this.saved.first!;
     const from = outbox.signedAfter(first);
-    const end = Math.min(from + pace.window, partsOf(envelope));
+    const end = Math.min(from + pace.parts, partsOf(envelope));
     const texts: Uint8Array[] = [];
     while (from + texts.length < end) texts.push(await this.plaintext(from + texts.length));
     let since = 0;
@@ -100,7 +100,7 @@ export class Transfer {
     // The first failure is the cause of the others.
     for (const part of await Promise.allSettled(parts)) if (part.status === "rejected") throw part.reason;
     if (onProgress) queueMicrotask(() => onProgress(extentOf(envelope, end - 1)[1]));
-    pace.burstTook(performance.now() - since);
+    pace.step(since, performance.now() - since, outbox.quiet);
     return parts.at(-1)!;
   }
 

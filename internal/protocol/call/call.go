@@ -187,6 +187,8 @@ type Delivered struct {
 	Attestation mail.Attestation
 	Proof       chain.Proof // the first page of what the client lacks, often empty
 	Path        []Hop       // from the sender's section to the recipient's, on the relays' word
+	// Quiet is how many milliseconds ago either end had mail of another stream, on the nodes' word. Zero if unknown.
+	Quiet uint32
 	// Recounted answers a Recount. It has the content hash of each message from the number asked about to the attested position.
 	Recounted []quorum.Hash
 }

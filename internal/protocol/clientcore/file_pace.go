@@ -1,12 +1,24 @@
 package clientcore
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
 // A file goes in bursts, each once the one before has its receipts. A burst of w parts takes b + w·c, where b is a
 // small message's time, and holds other mail up by w·c. If it takes at most 4/3 of a single part's time, w·c ≤ b.
 // Parts that overlapped would wait for each other's rounds, which cannot be told from a queue.
+// While its two sections have no other mail, there is nothing to hold up, and a burst may fill the stream's window.
 
 const (
+	// Sections are idle firstQuiet after other mail from before a file, and laterQuiet after any that came beside it.
+	firstQuiet, laterQuiet = time.Second, 30 * time.Second
+	// idleParts bounds a burst in idle sections, to mail.WindowBytes.
+	idleParts = 64
+	// Such a burst should take at most idleBurst, or idleFactor single parts' time. Mail that comes then waits for it.
+	idleBurst, idleFactor = time.Second, 4
+
 	// maxParts bounds a burst, to half of mail.WindowBytes.
 	maxParts = 32
 	// After a slow burst, the next rest/w² have no more parts. The rest doubles each time, up to longestRest.
@@ -30,6 +42,7 @@ type Bursts struct {
 	stream *Stream
 	file   span
 	pace   pace
+	began  time.Time // the first burst
 	setOut time.Time // the last burst, until it has its receipts
 }
 
@@ -39,21 +52,42 @@ func (b *Bursts) Next(now time.Time) (from, to int) {
 		return 0, 0
 	}
 	if !b.setOut.IsZero() {
-		b.pace.burstTook(now.Sub(b.setOut))
+		quiet := time.Duration(b.stream.quiet) * quietTick
+		b.pace.step(now.Sub(b.setOut), isIdle(quiet, b.setOut.Sub(b.began)))
 		b.setOut = time.Time{}
 	}
 	from = int(b.stream.Count() + 1 - b.file.first)
-	return from, min(from+b.pace.window, int(b.file.last+1-b.file.first))
+	return from, min(from+b.pace.parts(), int(b.file.last+1-b.file.first))
 }
 
 func (b *Bursts) apply(m *Machine) {
-	b.setOut = m.now
+	if b.setOut = m.now; b.began.IsZero() {
+		b.began = m.now
+	}
 	Release{Stream: b.stream}.apply(m)
+}
+
+// quietTicks is the time since other mail, rounded up. It has one byte, since a gateway keeps thousands of streams.
+type quietTicks uint8
+
+const quietTick = 250 * time.Millisecond
+
+func ticksOf(milliseconds uint32) quietTicks {
+	return quietTicks(min((time.Duration(milliseconds)*time.Millisecond+quietTick-1)/quietTick, math.MaxUint8))
+}
+
+// isIdle takes the time since other mail, as a burst's receipt has it, and the file's age when that burst left.
+func isIdle(quiet, age time.Duration) bool {
+	if quiet < age {
+		return quiet >= laterQuiet
+	}
+	return quiet >= firstQuiet
 }
 
 // pace says how many parts the next burst has.
 type pace struct {
-	window  int
+	idle    int           // the parts of a burst while the sections are idle, and else zero
+	window  int           // and beside other mail
 	single  time.Duration // a moving average, since receipts differ by a third anyway
 	rest    int           // zero until a burst has been slow
 	resting int           // bursts
@@ -61,6 +95,20 @@ type pace struct {
 
 // newPace begins with three single parts.
 func newPace() pace { return pace{window: 1, resting: 2} }
+
+func (p *pace) parts() int { return cmp.Or(p.idle, p.window) }
+
+// step takes the time of a burst of p.parts(), and whether the sections were idle.
+func (p *pace) step(took time.Duration, idle bool) {
+	sent := p.parts()
+	if p.idle == 0 {
+		p.burstTook(took)
+	}
+	if p.idle = 0; idle {
+		fitting := time.Duration(sent) * max(idleBurst, idleFactor*p.single) / max(took, 1)
+		p.idle = int(min(max(fitting, 1), time.Duration(idleFactor*sent), idleParts))
+	}
+}
 
 func (p *pace) burstTook(took time.Duration) {
 	if p.single == 0 || 3*took < 2*p.single { // that was timed in a bad moment

@@ -34,3 +34,33 @@ func TestJitterIsNotTakenForAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileFillsTheWindowOnlyWhileNoOtherMailComes(t *testing.T) {
+	const small = 20 * time.Millisecond
+	for _, c := range []struct {
+		name    string
+		perPart time.Duration
+		other   time.Duration // when the last other message came, from the start of the file
+		want    map[time.Duration]int
+	}{
+		{"idle", small / 2, -time.Minute, map[time.Duration]int{small * 30: idleParts, time.Minute: idleParts}},
+		{"just before", small / 2, -small, map[time.Duration]int{time.Second / 2: 2, 3 * time.Second: idleParts}},
+		{"beside", small / 2, 5 * time.Second, map[time.Duration]int{7 * time.Second: 2, 34 * time.Second: 2, 38 * time.Second: idleParts}},
+		{"slow lines", 400 * time.Millisecond, -time.Minute, map[time.Duration]int{time.Minute: 4}},
+	} {
+		for until, want := range c.want {
+			p := newPace()
+			for age := time.Duration(0); age < until; {
+				took, quiet := small+time.Duration(p.parts())*c.perPart, time.Minute
+				if age+took > c.other {
+					quiet = age + took - c.other
+				}
+				p.step(took, isIdle(quiet, age))
+				age += took
+			}
+			if got := p.parts(); got > want || got < want-1 {
+				t.Errorf("%s: after %v a burst has %d parts, and should have %d", c.name, until, got, want)
+			}
+		}
+	}
+}

@@ -53,6 +53,7 @@ type Member struct {
 	servedSince  time.Time
 	contacts     contacts
 	recertifying int // rounds that SignAgain has under way
+	Quiet        Quiet
 }
 
 // Changed follows a change of the atlas. It reports false if the node still serves under the same key.

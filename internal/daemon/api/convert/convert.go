@@ -129,7 +129,7 @@ func EncodeAttested(a *mail.Attestation) *pb.Attested {
 // EncodeDelivered adds the proof and the path.
 func EncodeDelivered(e *call.Delivered) *pb.Attested {
 	attested := EncodeAttested(&e.Attestation)
-	attested.Recounted = EncodeAll(e.Recounted)
+	attested.Recounted, attested.Quiet = EncodeAll(e.Recounted), e.Quiet
 	if !e.Proof.Empty() {
 		attested.Proof = wire.Encode(&e.Proof)
 	}
@@ -155,6 +155,7 @@ func DecodeDelivered(d *Decoder, attested *pb.Attested) call.Delivered {
 	delivered := call.Delivered{
 		Attestation: Decode[mail.Attestation](d, attested.GetAttestation()),
 		Proof:       DecodeOrZero[chain.Proof](d, attested.GetProof()),
+		Quiet:       attested.GetQuiet(),
 	}
 	for _, content := range attested.GetRecounted() {
 		delivered.Recounted = append(delivered.Recounted, Decode[quorum.Hash](d, content))
