@@ -29,6 +29,8 @@ const (
 	surveyTime = time.Second
 	// upkeepEvery is well within the time for which either end keeps an idle connection.
 	upkeepEvery = 45 * time.Second
+	// While audits confirm the key, only one upkeep in readersCheck asks for it. That still brings moves and revisions.
+	readersCheck = 16
 )
 
 // errNoMember says that every member is ruled out.
@@ -63,6 +65,9 @@ type section struct {
 	surveyEnds time.Time   // when those go on without one
 	upkeep     timer.Timer
 	idle       uint // upkeeps since the client last called to send
+	// audited is the key that a reading has last been served under, since the last upkeep. A reader's audits bring
+	// that from one member after another, and its subscription keeps a connection warm.
+	audited chain.Ref
 }
 
 func (s *section) open(m *Machine, config *Config) error {
@@ -329,7 +334,12 @@ func (s *section) keepUp() {
 		s.measureAgain()
 	}
 	s.survey()
-	s.checkKey()
+	if s.audited == s.m.trust.head().Ref && s.current() && s.idle%readersCheck != 0 {
+		s.secondOpinion()
+	} else {
+		s.checkKey()
+	}
+	s.audited = chain.Ref{}
 	if s.m.now.Sub(s.m.trust.pruned) > s.m.network.Params.Lifetime {
 		s.m.trust.prune()
 	}

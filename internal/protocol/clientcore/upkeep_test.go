@@ -40,6 +40,29 @@ func TestUpkeep(t *testing.T) {
 			t.Errorf("in an hour it checked its key %d times, and pinged %d times", proves, pings)
 		}
 	})
+	t.Run("AReadersAuditsSpareItsChecksUntilTheyNameAnotherKey", func(t *testing.T) {
+		r := idleRig(t)
+		task := new(clientcore.Task)
+		r.step(clientcore.Read{Task: task, Identity: r.id}, clientcore.Next{Task: task})
+		checksInAnHour := func(serving chain.Ref) int {
+			r.trace = nil
+			for range time.Hour / time.Second {
+				reads := made[call.Read](r)
+				r.calls = nil
+				for _, read := range reads {
+					r.step(clientcore.Answer{Call: read.ID, Event: call.CaughtUp{Serving: serving}})
+				}
+				r.wait(time.Second)
+			}
+			return strings.Count(strings.Join(r.trace, "\n"), "Prove")
+		}
+		if checks := checksInAnHour(r.chain.Genesis().Ref); checks < 4 || checks > 8 {
+			t.Errorf("under its own key it checked that %d times", checks)
+		}
+		if checks := checksInAnHour(chain.Ref{Generation: 1}); checks < 80 {
+			t.Errorf("under another key it checked its own %d times", checks)
+		}
+	})
 	t.Run("ASlowMemberSendsNobodyToTheOthers", func(t *testing.T) {
 		r := idleRig(t)
 		r.nextUpkeep()
