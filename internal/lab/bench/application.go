@@ -66,9 +66,9 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(trial.AtOnce(len(parties)))
-	start, gap := time.Now(), connectWork/time.Duration(runtime.GOMAXPROCS(0))
-	for i, p := range parties {
-		sleepUntil(limited, start.Add(time.Duration(i)*gap))
+	starts := pacer{gap: connectWork / time.Duration(runtime.GOMAXPROCS(0))}
+	for _, p := range parties {
+		starts.wait(limited)
 		group.Go(func() error {
 			if err := l.client(p).Connect(limited); err != nil {
 				return fmt.Errorf("%s %d cannot connect: %w", p.Role, p.Rank+1, err)
@@ -77,11 +77,10 @@ func (l *load) connect(ctx context.Context, deadline time.Time) error {
 		})
 	}
 	err := group.Wait()
-	next := time.Now()
+	readings := pacer{gap: trial.ReaderGap}
 	for _, r := range l.Readers {
-		if r.Reads && sleepUntil(ctx, next) {
+		if r.Reads && readings.wait(ctx) {
 			l.subscribe(ctx, r)
-			next = next.Add(trial.ReaderGap)
 		}
 	}
 	return err
