@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/gateway"
 	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -135,7 +134,7 @@ func (d *deadRun) list(ctx context.Context, list client.DeadList, ids []quorum.H
 		d.progress("no job is dead")
 	}
 	for _, job := range jobs {
-		result := letterResult{Event: gateway.EventOf(&job, time.Now())}
+		result := d.resultOf(&job)
 		if err := d.print(result, func(w io.Writer) { d.describe(w, &result) }); err != nil {
 			return err
 		}
@@ -149,5 +148,5 @@ func (d *deadRun) describe(w io.Writer, job *letterResult) {
 		content = fmt.Sprintf("a file %q of %s", job.Name, humanize.IBytes(uint64(job.Size)))
 	}
 	fmt.Fprintf(w, "%v died at %s, after %s: %s\n  %s%s: %s\n", job.ID, minute(job.Dead.At),
-		count(job.Dead.Attempts, "attempt"), harmless([]byte(job.Dead.Reason)), d.nameOf(job.From), remarks(job), content)
+		count(job.Dead.Attempts, "attempt"), harmless([]byte(job.Dead.Reason)), d.nameOf(job.From), d.remarks(job), content)
 }

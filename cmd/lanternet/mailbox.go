@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,20 +104,17 @@ func (m *mailboxRun) change(ctx context.Context, c *client.Client, named map[str
 }
 
 func (m *mailboxRun) show(box client.Mailbox) error {
-	names := map[client.Identity]string{}
-	for name, id := range m.identities() {
-		names[id] = name
-	}
+	names := m.nameBook()
 	return m.print(box, func(w io.Writer) {
 		if len(box.Unread) == 0 {
 			fmt.Fprintln(w, "no mail is waiting")
 		}
 		for _, u := range box.Unread {
-			fmt.Fprintf(w, "%s: %s, %d KiB\n", cmp.Or(names[u.From], u.From.String()), count(int(u.Messages), "message"), (u.Bytes+1023)>>10)
+			fmt.Fprintf(w, "%s: %s, %d KiB\n", names.of(u.From), count(int(u.Messages), "message"), (u.Bytes+1023)>>10)
 		}
 		for i, senders := range [][]client.Identity{box.Blocked, box.Allowed} {
 			for _, id := range senders {
-				fmt.Fprintf(w, "%s is %s\n", cmp.Or(names[id], id.String()), []string{"blocked", "allowed"}[i])
+				fmt.Fprintf(w, "%s is %s\n", names.of(id), []string{"blocked", "allowed"}[i])
 			}
 		}
 	})

@@ -29,7 +29,7 @@ func (a *app) addCommands(root *cobra.Command) {
 		}
 	}
 	group("Trying it:", withNodes(a.upCommand()))
-	group("Mail:", a.keygenCommand(), a.sendCommand(), sentCommand(a), a.awaitCommand(), a.recvCommand(), a.confirmCommand(),
+	group("Mail:", a.keygenCommand(), nameCommand(a), a.sendCommand(), sentCommand(a), a.awaitCommand(), a.recvCommand(), a.confirmCommand(),
 		workCommand(a), deadCommand(a), a.mailboxCommand(), a.devicesCommand(), a.gatewayCommand())
 	group("Looking closer:", a.traceCommand(), a.chainCommand(), mapCommand(a), a.verifyCommand(), a.stampCommand())
 	group("Running nodes:", withNodes(a.nodeCommand()), a.statusCommand(), withNodes(a.leaveCommand()),

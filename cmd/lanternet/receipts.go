@@ -26,7 +26,7 @@ const (
 
 // owedFile returns the path that a key names, or "".
 func owedFile(key string) string {
-	if strings.HasPrefix(key, unnamed) {
+	if strings.HasPrefix(key, unnamed) || strings.HasPrefix(key, mailingKey) {
 		return ""
 	}
 	return strings.TrimPrefix(key, unwritable)
@@ -37,6 +37,9 @@ func owedFile(key string) string {
 func owedReceipts(c *client.Client) (owed []client.Record, err error) {
 	all, err := c.Records.Keyed()
 	for _, r := range all {
+		if strings.HasPrefix(r.Key, mailingKey) {
+			continue
+		}
 		if r.State == client.StatePending || r.State == client.StateDelivered {
 			owed = append(owed, r)
 		} else {
@@ -105,7 +108,7 @@ func (s *sendRun) writeReceipt(ctx context.Context, c *client.Client) error {
 		return fail(exitPending, fmt.Errorf("the receipt cannot be kept: %w", err), "%s", s.resumeHint())
 	case r != nil && r.State == client.StateDelivered:
 		if s.resume {
-			s.progress("writing the receipt of a message to %v", r.To)
+			s.progress("writing the receipt of a message to %s", s.nameBook().of(r.To))
 		}
 		return s.writeOwed(ctx, c, r)
 	case len(c.Pending()) > 0:

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,7 +24,7 @@ func (s *sendRun) refuseRecipients(args []string, dash int) error {
 		leads := i == 1 && len(args) > 2 && word != s.as
 		if identities || leads && s.hasIdentity(word) {
 			return fail(exitUsage, fmt.Errorf("a message has one recipient, and %q would be sent as its text", word),
-				"run `lanternet send` once for each recipient, or put -- before a text that is meant as it is")
+				"name each recipient with --to, or put -- before a text that is meant as it is")
 		}
 	}
 	return nil
@@ -37,8 +36,7 @@ func isIdentity(word string) bool {
 }
 
 func (h *home) hasIdentity(name string) bool {
-	_, err := os.Stat(h.keyFile(name))
-	return validName(name) && err == nil
+	return validName(name) && (exists(h.keyFile(name)) || exists(h.partners().path(name)))
 }
 
 // learnRecipients notes those of the saved messages. A message has only an address, which no user would know.
@@ -57,10 +55,8 @@ func (s *sendRun) learnRecipients(c *client.Client) {
 
 // recipientName returns what the user knows a recipient as: a name here, or else an identity, or else an address.
 func (s *sendRun) recipientName(to address.Address) string {
-	for name, id := range s.identities() {
-		if id.Address() == to {
-			return name
-		}
+	if name := s.nameBook()[to]; name != "" {
+		return name
 	}
 	if id, ok := s.known.Load(to); ok {
 		return fmt.Sprint(id)

@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/sent"
 	"github.com/lanternet/lanternet/mail"
@@ -41,7 +40,7 @@ type sentRun struct {
 	timeout              time.Duration
 	query                client.Query
 	config               client.Config
-	names                map[address.Address]string
+	names                nameBook
 }
 
 func sentCommand(a *app) *cobra.Command {
@@ -222,6 +221,9 @@ func (r *sentRun) aboutOne(ctx context.Context, text string) (err error) {
 		return fail(exitFailure, err, "`%s` lists those that there are", r.commandLine("sent", "--as", r.as))
 	case (r.erase || r.receiptFile != "") && record.State == client.StatePending:
 		return fail(exitSaved, client.ErrStillPending, "`%s` goes on with it", r.commandLine("send", "--resume", "--as", r.as))
+	case r.erase && strings.HasPrefix(record.Key, mailingKey):
+		return fail(exitSaved, errors.New("the record keeps an unfinished message to many from being sent twice"),
+			"`%s` goes on with that", r.commandLine("send", "--resume", "--as", r.as))
 	case r.erase:
 		if err := c.Records.Erase(serial); err != nil {
 			return err
@@ -293,10 +295,7 @@ func (r *sentRun) show(records ...client.Record) error {
 
 func (r *sentRun) nameOf(record *client.Record) string {
 	if r.names == nil {
-		r.names = map[address.Address]string{}
-		for name, id := range r.identities() {
-			r.names[id.Address()] = name
-		}
+		r.names = r.nameBook()
 	}
 	if name := r.names[record.Address]; name != "" {
 		return name

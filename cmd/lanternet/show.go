@@ -25,12 +25,13 @@ type display struct {
 	bare  bool
 	into  string
 	files folder // at into
-	names map[client.Identity]string
+	names nameBook
 }
 
 type letterResult struct {
 	gateway.Event
-	File string `json:"file,omitempty"` // where it is saved
+	FromName string `json:"from_name,omitempty"`
+	File     string `json:"file,omitempty"` // where it is saved
 }
 
 func (d *display) addFlags(cmd *cobra.Command) {
@@ -44,23 +45,24 @@ func (d *display) addFlags(cmd *cobra.Command) {
 
 // readAs prepares to show an identity's letters.
 func (d *display) readAs(h *home, name string) {
-	d.h, d.into, d.names = h, cmp.Or(d.into, filepath.Join(h.dir, name, "files")), map[client.Identity]string{}
+	d.h, d.into, d.names = h, cmp.Or(d.into, filepath.Join(h.dir, name, "files")), h.nameBook()
 	if d.files.path != d.into {
 		d.files = newFolder(d.into)
 	}
-	for name, id := range h.identities() {
-		d.names[id] = name
-	}
 }
 
-func (d *display) nameOf(id client.Identity) string { return cmp.Or(d.names[id], id.String()) }
+func (d *display) nameOf(id client.Identity) string { return d.names.of(id) }
+
+func (d *display) resultOf(letter *client.Letter) letterResult {
+	return letterResult{Event: gateway.EventOf(letter, time.Now()), FromName: d.names[letter.From.Address()]}
+}
 
 func isFile(letter *client.Letter) bool {
 	return (letter.Name != "" || letter.Parts() > 1) && !letter.Incomplete
 }
 
 func (d *display) show(letter *client.Letter) (_ shown, err error) {
-	result := letterResult{Event: gateway.EventOf(letter, time.Now())}
+	result := d.resultOf(letter)
 	// What reads bare output cannot tell these from content that it should act on.
 	notice := result.Lapsed || letter.Incomplete || letter.Confirmation != nil
 	if d.bare && !notice {
@@ -73,7 +75,7 @@ func (d *display) show(letter *client.Letter) (_ shown, err error) {
 				"it stays in the mailbox; try another --into")
 		}
 	}
-	line := fmt.Sprintf("%s%s: %s\n", d.nameOf(letter.From), remarks(&result), summary(&result))
+	line := fmt.Sprintf("%s%s: %s\n", d.nameOf(letter.From), d.remarks(&result), summary(&result))
 	if d.bare {
 		_, err := io.WriteString(d.h.stderr, line)
 		return shown{d.h.stderr, result.File}, err
@@ -81,7 +83,7 @@ func (d *display) show(letter *client.Letter) (_ shown, err error) {
 	return shown{d.h.stdout, result.File}, d.h.print(result, func(w io.Writer) { fmt.Fprint(w, line) })
 }
 
-func remarks(r *letterResult) (text string) {
+func (d *display) remarks(r *letterResult) (text string) {
 	if !r.Encrypted {
 		text += " (not encrypted)"
 	}
@@ -100,7 +102,7 @@ func remarks(r *letterResult) (text string) {
 		text += fmt.Sprintf(" (group %q)", r.Group)
 	}
 	if r.Dead != nil && r.Dead.ID != r.ID {
-		text += fmt.Sprintf(" (a dead job from %v, retried)", r.Dead.From)
+		text += fmt.Sprintf(" (a dead job from %s, retried)", d.nameOf(r.Dead.From))
 	}
 	if r.Answers != (quorum.Hash{}) {
 		text += fmt.Sprintf(" (answers %.8s)", r.Answers)

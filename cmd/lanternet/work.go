@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/gateway"
 )
 
@@ -28,8 +29,8 @@ If the command exits with 0, the job is done. With 65 it goes to the dead list a
 once, as does a job whose deadline has passed: see "lanternet dead". Otherwise it is
 tried again, and the rest of its group waits. A job can run again after a crash.
 
-The command's environment has LANTERNET_JOB_ID, _FROM, _GROUP, _ATTEMPT, _NAME and
-_TYPE. Anyone can send to an identity, so have it check LANTERNET_JOB_FROM.
+The command's environment has LANTERNET_JOB_ID, _FROM, _FROM_NAME, _GROUP, _ATTEMPT,
+_NAME and _TYPE. Anyone can send to an identity, so have it check the sender.
 
 With --json each attempt's result is printed, and the command's own output goes to
 standard error.`
@@ -104,7 +105,7 @@ func (w *workRun) check() error {
 func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq2[client.Letter, error]) error {
 	w.inputs = filepath.Join(w.state, "inputs")
 	_ = os.RemoveAll(w.inputs) // of a run that was killed; they only take room
-	if err := os.MkdirAll(w.inputs, 0o700); err != nil {
+	if err := rawio.MakeDir(w.inputs, 0o700); err != nil {
 		return err
 	}
 	queue, err := client.NewWorkQueue(c, w.config)
@@ -151,7 +152,7 @@ func (w *workRun) attempt(c *client.Client, job *client.Job) error {
 
 // execute gives the command a file, and not a pipe, so that it never takes a part of the content for the whole.
 func (w *workRun) execute(job *client.Job) error {
-	input, err := os.CreateTemp(w.inputs, "")
+	input, err := rawio.CreateTemp(w.inputs, "")
 	if err != nil {
 		return errors.Join(err, client.ErrNotAttempted)
 	}
@@ -170,7 +171,7 @@ func (w *workRun) execute(job *client.Job) error {
 	}
 	for name, value := range map[string]string{
 		"ID": job.ID().String(), "FROM": job.From.String(), "GROUP": job.Group, "ATTEMPT": strconv.Itoa(job.Attempt),
-		"NAME": job.Name, "TYPE": job.Type,
+		"FROM_NAME": w.names[job.From.Address()], "NAME": job.Name, "TYPE": job.Type,
 	} {
 		cmd.Env = append(cmd.Env, "LANTERNET_JOB_"+name+"="+strings.ReplaceAll(value, "\x00", "\uFFFD"))
 	}

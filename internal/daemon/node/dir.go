@@ -212,6 +212,11 @@ func ReadKey(path string) (*quorum.Secret, error) {
 	return quorum.NewSecret(seed), nil
 }
 
+// WriteNew writes a private file, whole or not at all, or fails with fs.ErrExist.
+func WriteNew(path string, data []byte) error {
+	return write(path, data, 0o600, inherit, rawio.Publish)
+}
+
 // ReplaceFile writes a public file, whole or not at all, and syncs it.
 // As a write in place would, it follows a symbolic link and keeps the mode and owner of a file that exists.
 func ReplaceFile(path string, data []byte) error {

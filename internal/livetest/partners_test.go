@@ -1,0 +1,160 @@
+package livetest
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// partners names so many new identities, and lists them in the file "partners".
+func (l *live) partners(count int) (secrets []*quorum.Secret) {
+	var list []byte
+	for i := range count {
+		secrets = append(secrets, quorum.GenerateSecret())
+		list = fmt.Appendf(list, "p%d,%v\r\n", i, client.IdentityOf(secrets[i]))
+	}
+	l.check(os.WriteFile(filepath.Join(l.dir, "partners"), list, 0o600))
+	l.lanternet(0, "", "name", "--import", "partners")
+	return secrets
+}
+
+func (l *live) allHave(secrets []*quorum.Secret, want ...string) {
+	l.Helper()
+	for i, secret := range secrets {
+		if got := l.drain(secret); !slices.Equal(got, want) {
+			l.Errorf("partner %d has %d messages: %.20q", i, len(got), got)
+		}
+	}
+}
+
+func TestPartners(t *testing.T) {
+	t.Parallel()
+	shared := fourNodesUnderLimit(t, 4096)
+	for name, test := range map[string]func(*live){
+		"AreShownByName": partnersAreShownByName, "GetAFileOnceThroughKills": partnersGetAFileOnceThroughKills,
+		"AreNotHeldUpByOne": partnersAreNotHeldUpByOne, "GetNothingFromABadCommand": partnersGetNothingFromABadCommand,
+	} {
+		t.Run(name, func(t *testing.T) {
+			test(&live{T: t, bin: shared.bin, ctx: shared.ctx, dir: t.TempDir(), net: shared.net})
+		})
+	}
+}
+
+func partnersAreShownByName(l *live) {
+	secrets, own := l.partners(2), l.name("me", "0")
+	told, _ := l.lanternet(0, "", "send", "--to", "p0,p1", "--to", "p0", "--receipts", "proofs", "closed", "today")
+	if told != "p0: delivered\np1: delivered\n" {
+		l.Errorf("send says %q", told)
+	}
+	l.allHave(secrets, "closed today")
+	l.lanternet(2, "", "send", "--to", "p0", "--receipts", "proofs", "again")
+	verified, _ := l.lanternet(0, "", "verify", "proofs/p1.json")
+	l.contains(verified, "from     me lnt1", "which is that of p1", "recorded by")
+	l.lanternet(5, "", "verify", "proofs/p1.json", "--to", "p0")
+	sent, _ := l.lanternet(0, "", "sent", "--to", "p1")
+	l.contains(sent, " p1 ", "delivered")
+
+	sending, err := l.open(client.Config{Secret: secrets[1]}).Send(l.ctx, client.IdentityOf(own), []byte("thanks"))
+	l.check(err)
+	_, err = sending.Delivered(l.ctx)
+	l.check(err)
+	box, _ := l.lanternet(0, "", "mailbox", "--allow", "p0")
+	l.contains(box, "p1: 1 message", "p0 is allowed")
+	read, _ := l.lanternet(0, "", "recv", "--drain")
+	l.contains(read, "p1: thanks")
+}
+
+// Each run is killed later than the one before, until one ends by itself.
+func partnersGetAFileOnceThroughKills(l *live) {
+	secrets, file := l.partners(12), bytes.Repeat([]byte("price\n"), 20_000)
+	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), file, 0o600))
+	l.name("me", "0")
+	send := []string{"send", "--to-list", "partners", "--file", "prices", "--receipts", "proofs"}
+	first := l.command("lanternet", send...)
+	l.check(first.Start())
+	for saved := []string(nil); len(saved) == 0; time.Sleep(time.Millisecond) {
+		l.check(l.ctx.Err())
+		saved, _ = filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*", "mailings", "*", "mailing.json"))
+	}
+	_, _ = first.Process.Kill(), first.Wait()
+	_, refusal := l.lanternet(8, "", send...)
+	l.contains(refusal, "has saved this very message")
+	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), []byte("changed"), 0o600))
+	for life := 10 * time.Millisecond; ; life += life / 4 {
+		l.check(l.ctx.Err())
+		resume := l.command("lanternet", "send", "--resume")
+		l.check(resume.Start())
+		killer := time.AfterFunc(life, func() { _ = resume.Process.Kill() })
+		if err := resume.Wait(); killer.Stop() {
+			l.check(err)
+			break
+		}
+	}
+	l.allHave(secrets, string(file))
+	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), file, 0o600))
+	for i := range secrets {
+		l.lanternet(0, "", "verify", fmt.Sprintf("proofs/p%d.json", i), "--to", fmt.Sprint("p", i), "--payload", "prices")
+	}
+	if told, _ := l.lanternet(0, "", "send", "--resume"); told != "" {
+		l.Errorf("a further resume says %q", told)
+	}
+}
+
+func partnersAreNotHeldUpByOne(l *live) {
+	secrets, own := l.partners(3), l.name("me", "0")
+	blocker := l.open(client.Config{Secret: secrets[0]})
+	l.check(blocker.Block(l.ctx, client.IdentityOf(own)))
+	l.lanternet(0, "", "send", "p0", "first") // whose receipt tells the sender's section of the block
+	told, complaint := l.lanternet(8, "", "send", "--to-list", "partners", "--receipts", "proofs", "--json", "notice")
+	l.contains(complaint, "no receipt for 1 of 3 recipients: p0", "--resume")
+	var stages []string
+	for line := range strings.Lines(told) {
+		var result struct{ Name, Stage string }
+		l.check(json.Unmarshal([]byte(line), &result))
+		stages = append(stages, result.Name+" "+result.Stage)
+	}
+	if !slices.Equal(stages, []string{"p0 saved", "p1 delivered", "p2 delivered"}) {
+		l.Errorf("send says %q", stages)
+	}
+	_, warning := l.lanternet(0, "", "send", "p1", "--timeout", "1s", "later")
+	l.contains(warning, "an earlier message to 3 recipients is unfinished")
+	l.check(blocker.Reset(l.ctx, client.IdentityOf(own)))
+	for l.command("lanternet", "send", "--resume").Run() != nil {
+		l.check(l.ctx.Err())
+	}
+	l.allHave(secrets[:1], "first", "notice")
+	l.allHave(secrets[1:2], "notice", "later")
+	l.allHave(secrets[2:], "notice")
+	l.lanternet(0, "", "verify", "proofs/p0.json", "--to", "p0")
+}
+
+func partnersGetNothingFromABadCommand(l *live) {
+	l.name("me", "0")
+	secrets := l.partners(2)
+	l.check(os.WriteFile(filepath.Join(l.dir, "two"), []byte("p0\np1 p0\n"), 0o600))
+	for cause, args := range map[string][]string{
+		"no identity here is called p2": {"--to", "p0", "--to", "p2", "hello"},
+		"may be a recipient":            {"--to", "p0", "p1", "hello"},
+		"two, line 2":                   {"--to-list", "two", "hello"},
+		"only its name would be sent":   {"--to", "p0", "partners"},
+		"give no text":                  {"--to", "p0", "--file", "partners", "p1"},
+		"give 1 to 10000":               {"--receipts", "proofs", "p0", "hello"},
+		"with --to":                     {"p0", "p1", "hello"},
+		"[confirm to]":                  {"--to", "p0", "--confirm", "hello"},
+	} {
+		_, complaint := l.lanternet(2, "", append([]string{"send"}, args...)...)
+		l.contains(complaint, cause)
+	}
+	l.lanternet(4, strings.Repeat("x", client.MaxPlaintext+1), "send", "--to", "p0,p1")
+	l.lanternet(0, "", "send", "--resume", "--as", "me")
+	l.allHave(secrets)
+}
