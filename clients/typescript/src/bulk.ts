@@ -1,6 +1,6 @@
 import type { Store } from "./store.js";
 
-/** The part of a store that has the contents of files. They are read one piece at a time, and never all loaded. */
+/** The part of a store that has the contents of files, and the older records of sent letters. They are read one piece at a time, and never all loaded. */
 export interface Bulk {
   names(): Promise<string[]>;
   /** Adds a piece, which must be `durable` once this resolves if that is asked. */

@@ -2,7 +2,7 @@
 // While a migration is under way, a second line holds its changes. Writing that line commits the migration.
 
 import { hex } from "@scure/base";
-import { migrateFiles } from "./savedfile.js";
+import { migrateFiles, migrateNotes } from "./savedfile.js";
 import type { Store } from "./store.js";
 import { must, utf8 } from "./wire.js";
 
@@ -19,6 +19,7 @@ const migrations: Migration[] = [
   () => {}, // from format 5 on, a record may hold several messages
   migrateFiles, // format 6 adds the hashes of a file's pieces
   () => {}, // format 7 adds groups to envelopes, which an earlier client cannot decode, and a work queue's records
+  migrateNotes, // format 8 adds the records of sent letters
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

@@ -8,6 +8,7 @@ import { addressOf } from "./prefix.js";
 import { NotSavedError } from "./saved.js";
 import type { SavedFile } from "./savedfile.js";
 import type { Section } from "./section.js";
+import type { Ledger } from "./sent.js";
 import { Transfer } from "./transfer.js";
 import { decode, encode, type Hex, must } from "./wire.js";
 
@@ -31,6 +32,7 @@ export class Posts {
   private readonly busy = new Map<Hex, Promise<unknown>>();
   /** The outcomes of the files that have not ended. */
   private readonly files = new Set<Promise<unknown>>();
+  private readonly transfers = new Set<Transfer>();
   /** The recipients whose file is left to the store's next client. A letter that was saved now would overtake it. */
   private readonly left = new Set<Hex>();
   /** What fails each `flush` that is under way. */
@@ -38,8 +40,13 @@ export class Posts {
 
   constructor(
     private readonly around: Section["around"], private readonly identity: Identity, private readonly bulk: Bulk,
-    private readonly outboxTo: (key: Hex, parts?: number) => Outbox,
+    private readonly outboxTo: (key: Hex, parts?: number) => Outbox, private readonly ledger: Ledger,
   ) {}
+
+  /** The files that are saved, and have not ended. */
+  get pending(): SavedFile[] {
+    return [...this.transfers].flatMap(({ pending }) => pending ?? []);
+  }
 
   /** Goes on with the files in the store. Their outboxes must not have been flushed yet. */
   resume(files: SavedFile[], restored: Map<Hex, Outbox>): Promise<Delivery | undefined>[] {
@@ -65,7 +72,8 @@ export class Posts {
 
   send(to: Hex, data: Uint8Array, asked: SendOptions): Promise<Delivery> {
     const options = checkedCopy(asked);
-    return this.inTurn(to, () => this.outboxTo(to).send(to, data, options));
+    const serial = this.ledger.nextSerial();
+    return this.inTurn(to, () => this.outboxTo(to).send(to, data, options, undefined, serial));
   }
 
   post(to: Hex, given: Envelope, content: Blob, asked: SendOptions): Promise<Delivery> {
@@ -74,9 +82,9 @@ export class Posts {
     const envelope = decode(Envelope, encode(Envelope, given)); // which throws if it cannot be sent
     const salt = newSalt();
     const seed = options.raw ? undefined : this.identity.postSeed(this.around.network.id, addressOf(to), salt);
-    const parts = partsOf(envelope);
+    const [parts, serial] = [partsOf(envelope), this.ledger.nextSerial()];
     if (parts > 1) {
-      const file = { to, envelope, salt, seed, first: undefined, sums: [] };
+      const file = { to, envelope, salt, seed, first: undefined, sums: [], serial };
       const start = (transfer: Transfer) => transfer.start(content, () => this.outboxTo(to, parts), options);
       return this.track(to, this.inTurn(to, () => this.transfer(file, start)));
     }
@@ -85,7 +93,8 @@ export class Posts {
     return this.inTurn(to, async () => {
       if (!data) throw new NotSavedError(await read.catch((cause) => cause));
       const plaintext = plaintextOf({ envelope, index: 0, data });
-      return { ...(await this.outboxTo(to).send(to, plaintext, options, { salt, seed })), envelope };
+      const note = { serial, to, envelope, opening: { seed, after: undefined } };
+      return { ...(await this.outboxTo(to).send(to, plaintext, options, { salt, seed, note })), envelope };
     });
   }
 
@@ -94,8 +103,9 @@ export class Posts {
       this.around.onTrouble(cause);
       const stalled = new Error(`a saved file will go on once its store works again: ${cause}`, { cause });
       for (const reject of this.flushes) reject(stalled);
-    });
-    return run(transfer).finally(() => transfer.unfinished && this.left.add(file.to));
+    }, this.ledger);
+    this.transfers.add(transfer);
+    return run(transfer).finally(() => (transfer.unfinished ? this.left.add(file.to) : this.transfers.delete(transfer)));
   }
 
   /** Has later letters, and `flush`, wait for a file. */

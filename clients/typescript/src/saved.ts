@@ -1,10 +1,13 @@
 // The store's records of messages that have no receipt yet.
 
-import { Message } from "./mail.js";
+import { RefusedError } from "./api.js";
+import { Envelope } from "./envelope.js";
+import { Message, Position } from "./mail.js";
 import { backOff } from "./patience.js";
 import type { Section } from "./section.js";
+import { type Ending, Serial, type State } from "./sent.js";
 import { sortable, type Store } from "./store.js";
-import { type Codec, encode, type Hex } from "./wire.js";
+import { type Codec, convert, type Decoded, encode, Hash, type Hex, optional, struct, utf8 } from "./wire.js";
 
 /** Says that a message was neither saved nor sent, and never will be. So its content may be sent again. */
 export class NotSavedError extends Error {
@@ -15,22 +18,53 @@ export class NotSavedError extends Error {
   }
 }
 
+/** Ends a letter that has been withdrawn. No node has seen it. */
+export class WithdrawnError extends Error {
+  override name = "WithdrawnError";
+}
+
+/** A pending letter's record. It is saved with the letter's last message, so the two are there or missing together. */
+export const Note = struct({
+  serial: Serial, to: optional(Hash), envelope: optional(Envelope),
+  /** It is missing if the letter was saved before there were notes. Only a file has an `after` of its own. */
+  opening: optional(struct({ seed: optional(Hash), after: optional(Position) })),
+});
+export type Note = Decoded<typeof Note>;
+
+/** Returns the outcome of a letter that has no receipt. */
+export function failureOf({ serial, to, envelope }: Note, address: Hex, error: unknown, state?: State): Ending {
+  const final = error instanceof RefusedError && ["signature", "too large"].includes(error.reason);
+  const reason = utf8(state ? "" : error instanceof Error ? error.message : String(error));
+  return { serial, to, envelope, address, reason, opening: undefined, state: state ?? (final ? "refused" : "unknown") };
+}
+
+export type Noted = Message & { note?: Note };
+
+/** One or more, up to the end of the bytes. */
+export function several<T>(item: Codec<T>): Codec<T[]> {
+  return {
+    read(from) {
+      const items = [item.read(from)];
+      while (from.rest.length > 0) items.push(item.read(from));
+      return items;
+    },
+    write: (to, items) => items.forEach((each) => item.write(to, each)),
+  };
+}
+
 /** Consecutive messages of one stream, which were saved together. The record goes when the last of them does. */
-export const Saved: Codec<Message[]> = {
-  read(from) {
-    const messages = [Message.read(from)];
-    while (from.rest.length > 0) messages.push(Message.read(from));
-    return messages;
-  },
-  write: (to, messages) => messages.forEach((message) => Message.write(to, message)),
-};
+export const Saved: Codec<Noted[]> = several(convert(
+  struct({ message: Message, note: optional(Note) }),
+  ({ message, note }): Noted => ({ ...message, note }),
+  (message) => ({ message, note: message.note }),
+));
 
 export function nameOf([first]: Message[]): string {
   return `message-${first!.stream.recipient}${first!.stream.nonce}-${sortable(first!.after.number)}`;
 }
 
 /** The name and the value. */
-export const recordOf = (messages: Message[]) => [nameOf(messages), encode(Saved, messages)] as const;
+export const recordOf = (messages: Noted[]) => [nameOf(messages), encode(Saved, messages)] as const;
 
 /** Names a stream's record. Its turn is its place among the store's streams to the recipient. */
 export const streamName = (recipient: Hex, turn: number): string => `stream-${recipient}-${sortable(turn)}`;
@@ -58,12 +92,15 @@ export async function putNew(around: Section["around"], store: Store, name: stri
 }
 
 /** Saves a record. It fails only once the client is closed. */
-export async function insist(around: Section["around"], store: Store, name: string, value: Uint8Array): Promise<void> {
+export const insist = (around: Section["around"], store: Store, name: string, value: Uint8Array) => persist(around, () => store.put(name, value));
+
+/** Repeats a write until it succeeds. It fails only once the client is closed. */
+export async function persist(around: Section["around"], write: () => Promise<void>): Promise<void> {
   const { closed, onTrouble } = around;
   for (let failures = 0; ; failures++) {
     closed.throwIfAborted();
     try {
-      return await store.put(name, value);
+      return await write();
     } catch (error) {
       onTrouble(error);
       await backOff(failures, closed);

@@ -4,9 +4,10 @@ import type { Bulk } from "./bulk.js";
 import { bytesOf } from "./content.js";
 import { endingWord } from "./endings.js";
 import { Envelope, maxFile, partSize, partsOf } from "./envelope.js";
-import { Place, streamID } from "./mail.js";
+import { Message, Place, streamID } from "./mail.js";
 import { maxParts } from "./pace.js";
-import { Saved, streamName, turnOf } from "./saved.js";
+import { type Note, Saved, several, streamName, turnOf } from "./saved.js";
+import { sentWord, Serial } from "./sent.js";
 import { recordsOf, type Store } from "./store.js";
 import { bool, decode, type Decoded, encode, Hash, hash, list, optional, struct, uint, zeros } from "./wire.js";
 
@@ -18,11 +19,13 @@ const maxPieces = Math.ceil(maxFile / pieceSize);
 
 const described = { to: Hash, envelope: Envelope, salt: uint, seed: optional(Hash), first: optional(Place) };
 
+export const FileOfFormat7 = struct({ ...described, sums: list(Hash, maxPieces) });
+
 /**
  * A file that has not ended. This one record fixes all its parts: the first follows `first`, and the pieces have the
  * hashes `sums`. Only a record that was migrated from format 5 lacks either. Zeros stand for a hash that it lacks.
  */
-export const SavedFile = struct({ ...described, sums: list(Hash, maxPieces) });
+export const SavedFile = struct({ ...described, sums: list(Hash, maxPieces), serial: Serial });
 export type SavedFile = Decoded<typeof SavedFile>;
 
 /** Names a file's record. The names of its pieces start with that. */
@@ -68,7 +71,7 @@ export class FileCopy {
 export async function loadFiles(store: Store, bulk: Bulk, records: Records): Promise<SavedFile[]> {
   const files = recordsOf(records, "file").map((record) => decode(SavedFile, record));
   for (const piece of await bulk.names()) {
-    if (![endingWord, ...files.map(fileName)].some((start) => piece.startsWith(start))) await bulk.delete(piece);
+    if (![endingWord, sentWord, ...files.map(fileName)].some((start) => piece.startsWith(start))) await bulk.delete(piece);
   }
   for (const file of files) {
     const [copy, migrated] = [new FileCopy(bulk, file), file.sums.length === 0 || file.sums.includes(zeros)];
@@ -96,10 +99,31 @@ export function migrateFiles(records: Records): void {
   for (const record of recordsOf(records, "file")) {
     const { first, ...file } = decode(struct({ ...described, settled: bool }), record);
     const saved = first ? recordsOf(records, `message-${first.stream.recipient}${first.stream.nonce}`) : [];
-    const split = saved.flatMap((value) => decode(Saved, value)).some(({ after, salt }) => {
+    const split = saved.flatMap((value) => decode(several(Message), value)).some(({ after, salt }) => {
       const index = after.number - first!.position.number;
       return salt !== file.salt && index >= 0 && index < partsOf(file.envelope);
     });
-    records.set(fileName(file), encode(SavedFile, { ...file, first: split ? undefined : first, sums: [] }));
+    records.set(fileName(file), encode(FileOfFormat7, { ...file, first: split ? undefined : first, sums: [] }));
+  }
+}
+
+/** Returns the note for a file's last part. */
+export function noteOf({ serial, to, envelope, seed, first }: SavedFile): Note {
+  return { serial, to, envelope, opening: { seed, after: first?.position } };
+}
+
+/** Migrates from format 7, whose pending letters have no notes. They are dated now. */
+export function migrateNotes(records: Records): void {
+  let serial = Date.now() * 1000;
+  const files = recordsOf(records, "file").map((record) => ({ ...decode(FileOfFormat7, record), serial: serial++ }));
+  for (const file of files) records.set(fileName(file), encode(SavedFile, file));
+  const noteFor = ({ salt, after }: Message): Note | undefined => {
+    const file = files.find((each) => each.salt === salt);
+    if (!file) return { serial: serial++, to: undefined, envelope: undefined, opening: undefined };
+    return file.first && after.number - file.first.position.number === BigInt(partsOf(file.envelope) - 1) ? noteOf(file) : undefined;
+  };
+  for (const name of [...records.keys()].filter((name) => name.startsWith("message-")).sort()) {
+    const messages = decode(several(Message), records.get(name)!);
+    records.set(name, encode(Saved, messages.map((message) => ({ ...message, note: noteFor(message) }))));
   }
 }

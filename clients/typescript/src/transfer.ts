@@ -6,9 +6,11 @@ import type { Place } from "./mail.js";
 import type { Delivery, Outbox, SendOptions } from "./outbox.js";
 import { maxParts, Pace } from "./pace.js";
 import { backOff } from "./patience.js";
-import { insist, NotSavedError, putNew } from "./saved.js";
-import { FileCopy, fileName, pieceSize, SavedFile } from "./savedfile.js";
+import { addressOf } from "./prefix.js";
+import { failureOf, insist, NotSavedError, putNew } from "./saved.js";
+import { FileCopy, fileName, noteOf, pieceSize, SavedFile } from "./savedfile.js";
 import type { Section } from "./section.js";
+import type { Ledger } from "./sent.js";
 import { encode } from "./wire.js";
 
 /**
@@ -24,7 +26,7 @@ export class Transfer {
   /** `stalled` hears of each failure of the store after which the transfer tries again. */
   constructor(
     private readonly around: Section["around"], private readonly bulk: Bulk, private readonly saved: SavedFile,
-    private readonly stalled: (error: unknown) => void,
+    private readonly stalled: (error: unknown) => void, private readonly ledger: Ledger,
   ) {
     this.copy = new FileCopy(bulk, saved);
   }
@@ -32,6 +34,11 @@ export class Transfer {
   /** Whether the store's next client may find the file. No later letter to its recipient may be saved meanwhile. */
   get unfinished(): boolean {
     return this.state !== "ended";
+  }
+
+  /** The file, from when it is saved until it has ended. */
+  get pending(): SavedFile | undefined {
+    return this.state === "saved" ? this.saved : undefined;
   }
 
   /** Saves the content, and sends it. */
@@ -53,6 +60,8 @@ export class Transfer {
     const ended = await outcome.then(() => true, (error) => !closed.aborted || error instanceof NotSavedError);
     if (ended) {
       const name = fileName(this.saved);
+      const failed = (error: unknown) => this.ledger.add([failureOf(noteOf(this.saved), addressOf(this.saved.to), error)]);
+      if (this.pending) await outcome.catch(failed).catch(onTrouble); // a receipt has been saved with the last part
       this.state = "ended";
       await store.delete(name).then(() => deletePieces(this.bulk, name)).catch(onTrouble);
     }
@@ -94,8 +103,8 @@ export class Transfer {
     let since = 0;
     const onSaved = () => void (since = performance.now());
     const parts = texts.map((text, at) => {
-      const options = from + at === partsOf(envelope) - 1 ? { onAccepted } : { onSaved };
-      return outbox.send(to, text, options, { salt, seed, follows: { first, index: from + at } });
+      const note = from + at === partsOf(envelope) - 1 ? noteOf(this.saved) : undefined;
+      return outbox.send(to, text, note ? { onAccepted } : { onSaved }, { salt, seed, note, follows: { first, index: from + at } });
     });
     // The first failure is the cause of the others.
     for (const part of await Promise.allSettled(parts)) if (part.status === "rejected") throw part.reason;

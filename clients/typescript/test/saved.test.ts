@@ -6,8 +6,9 @@ import { after, before, describe, test } from "node:test";
 import {
   Client, Identity, memoryStore, type Network, NotSavedError, parseNetwork, type Store, verifyReceiptFile,
 } from "../src/index.js";
-import { start } from "../src/mail.js";
-import { SavedFile } from "../src/savedfile.js";
+import { Message, start } from "../src/mail.js";
+import { Saved, several } from "../src/saved.js";
+import { FileOfFormat7, SavedFile } from "../src/savedfile.js";
 import { decode, encode, utf8, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
@@ -22,6 +23,15 @@ function storeOf(records: Records): Store {
     put: async (name, value) => void records.set(name, value),
     delete: async (name) => void records.delete(name),
   };
+}
+
+/** Takes from a store what format 8 has added. */
+function toFormat7(records: Records): void {
+  for (const [name, value] of records) {
+    if (name.startsWith("message-")) records.set(name, encode(several(Message), decode(Saved, value)));
+    if (name.startsWith("file-")) records.set(name, encode(FileOfFormat7, decode(SavedFile, value)));
+    if (name.startsWith("sent-")) records.delete(name);
+  }
 }
 
 /** A sender, and what a fault may do to it. */
@@ -200,6 +210,19 @@ describe("saved letters", { timeout: 600_000 }, () => {
     }
   });
 
+  test("the letters of format 7 get records", async (t) => {
+    const identity = new Identity();
+    const records = await backedUp(identity, content, 0);
+    toFormat7(records);
+    const client = await open(identity, storeOf(records.set("owner", utf8(`7/${network.id}${identity.key}`))));
+    t.after(() => client.close());
+    await client.flush();
+    const [letter, file] = (await client.records.list({ to, states: ["delivered"] })).records;
+    await verifyReceiptFile(network, await client.records.receiptFile(letter!.serial));
+    await verifyReceiptFile(network, await client.records.receiptFile(file!.serial), { to, payload: content });
+    assert.deepEqual(await arrived(), ["before", "file"]);
+  });
+
   // What the client of format 5 left if it ended just after `onSaved`, or was closed with a letter behind the file.
   for (const state of ["without a place", "with a letter in its place"]) {
     test(`a file of format 5 ${state} arrives whole`, async () => {
@@ -208,7 +231,8 @@ describe("saved letters", { timeout: 600_000 }, () => {
       const name = [...records.keys()].find((key) => key.startsWith("file-"))!;
       const file = decode(SavedFile, records.get(name)!);
       const first = state === "without a place" ? undefined : { ...file.first!, position: start };
-      records.set(name, encode(SavedFile, { ...file, first, sums: [] })); // an empty list is spelled as false was
+      toFormat7(records);
+      records.set(name, encode(FileOfFormat7, { ...file, first, sums: [] })); // an empty list is spelled as false was
       records.set("owner", utf8(`5/${network.id}${identity.key}`));
       await finish(identity, records);
       assert.deepEqual(await arrived(), ["before", "file", "last"]);
@@ -224,6 +248,7 @@ describe("saved letters", { timeout: 600_000 }, () => {
       // A piece that was missing has left zeros for its hash.
       records.set(name, encode(SavedFile, { ...decode(SavedFile, file), sums: harm === "short" ? [] : [zeros] }));
       if (harm === "short") {
+        toFormat7(records);
         records.set("owner", utf8(`5/${network.id}${identity.key}`)).set(pieceName, piece.slice(0, 100_000));
         await assert.rejects(open(identity, storeOf(records)).then((client) => client.close()), /damaged/);
       }
