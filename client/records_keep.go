@@ -32,6 +32,11 @@ func (s *Sending) newRecord() sent.Record {
 	return r
 }
 
+// hasRecord is false for a work queue's copy of a dead job, which is not the application's mail.
+func (s *Sending) hasRecord() bool {
+	return s.post == nil || s.post.opening.Envelope.Origin == mail.Origin{}
+}
+
 // restore gives records to the letters that lack them, and applies the retention.
 func (rs *Records) restore() error {
 	c, now := rs.c, time.Now()
@@ -41,7 +46,7 @@ func (rs *Records) restore() error {
 	rs.keeping = newKeeping(c)
 	return c.store.view(func(l *sent.Ledger) error {
 		for _, s := range c.sender.pending() {
-			if l.Signed(s.Message.Stream.Recipient, s.Number) == nil {
+			if s.hasRecord() && l.Signed(s.Message.Stream.Recipient, s.Number) == nil {
 				c.store.note(sent.Begin{Record: s.newRecord(), Time: now})
 			}
 		}
@@ -59,6 +64,9 @@ func (rs *Records) restore() error {
 
 func (rs *Records) begin(s *Sending, key string, opening *sent.Opening) {
 	now := time.Now()
+	if !s.hasRecord() {
+		return
+	}
 	if rs.keeping == nil {
 		s.serial = max(rs.c.driver.serial+1, uint64(now.UnixMicro()))
 		rs.c.driver.serial = s.serial
@@ -161,6 +169,9 @@ func (rs *Records) addPending(l *sent.Ledger) {
 	rs.c.driver.mu.Lock()
 	defer rs.c.driver.mu.Unlock()
 	for _, s := range rs.c.sender.pending() {
+		if !s.hasRecord() {
+			continue
+		}
 		r := s.newRecord()
 		r.Serial, r.Opening = s.serial, &sent.Opening{Salt: s.Message.Salt}
 		if s.acceptance != nil {

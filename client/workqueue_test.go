@@ -322,3 +322,14 @@ func TestWorkEndsWithItsDrain(t *testing.T) {
 		w.deadAre(c, "c/1 no")
 	})
 }
+
+func TestADeadJobIsNoSentMessage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.postJobs("a1")
+		c := w.open(client.Config{Secret: bob(), Dir: w.TempDir()})
+		k := w.crew(c, client.WorkConfig{})
+		k.gets("a1/1")
+		w.must(k.jobs["a1"].Bury(w.within(time.Minute), errors.New("bad")))
+		w.lists(c, "")
+	})
+}
