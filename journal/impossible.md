@@ -81,7 +81,7 @@ An idea that only narrows a limit was not built, since it adds a mechanism and l
 | Do that only if the gateway knows of a copy | A restored backup, and the original of a new copy, know of none. |
 | Give each copy a lease, which a DELETE waits out | A copy whose lease has ended is in the first row. |
 | Send the message although its key was used | That breaks the promise for which keys exist. |
-| Read the log while a busy copy pauses | It would shorten one cause of WA56, and leave the outage. |
+| Read the log while a busy copy pauses | Built later. It removes one cause of WA56, and leaves the outage. |
 
 What is left of [WA54](bugs/WA54.md) has the same cause: a gateway that cannot write its log must either stop all reading, or take an answer of which no copy will know.
 

@@ -26,11 +26,14 @@ type keeper struct {
 	chores  *choreList
 	keeping context.Context // ends with keepKeys
 	stop    context.CancelCauseFunc
+	// reading is the read of the chores that are being settled, until it is closed. Only keepKeys uses it.
+	reading chan struct{}
 	overdue atomic.Int32 // counts the waits for the log that have outlasted briefWait, and still go on
 }
 
 func newKeeper(log *slog.Logger) *keeper {
 	k := &keeper{keyLog: newKeyLog(log), chores: newChoreList()}
+	k.keyLog.standBy = k.standBy
 	k.keeping, k.stop = context.WithCancelCause(context.Background())
 	return k
 }
@@ -55,6 +58,7 @@ type chores struct {
 	deletions []string
 	answers   map[keylog.Answer]bool
 	asked     bool          // somebody waits for a reading
+	read      chan struct{} // is closed once one has been made
 	done      chan struct{} // is closed once they are settled
 }
 
@@ -69,7 +73,7 @@ type choreList struct {
 }
 
 func newChores() *chores {
-	return &chores{answers: map[keylog.Answer]bool{}, done: make(chan struct{})}
+	return &chores{answers: map[keylog.Answer]bool{}, read: make(chan struct{}), done: make(chan struct{})}
 }
 
 func newChoreList() *choreList {
@@ -96,6 +100,16 @@ func (l *choreList) take() *chores {
 	return taken
 }
 
+// takeReading takes the request for a reading from the next chores. It returns nil if they have none.
+func (l *choreList) takeReading() (read chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if next := l.next; next.asked {
+		read, next.read, next.asked = next.read, make(chan struct{}), false
+	}
+	return read
+}
+
 // settling returns the channel of the chores that have an answer, unless those are long settled.
 func (l *choreList) settling(a keylog.Answer) <-chan struct{} {
 	l.mu.Lock()
@@ -114,6 +128,7 @@ func (k *keeper) keepKeys() error {
 	err := k.keyLog.read(ctx)
 	for waiting := []held(nil); err == nil; err = k.rest(len(waiting) > 0) {
 		chores := k.chores.take()
+		k.reading = chores.read
 		if err := k.catchUp(chores.joined); err != nil {
 			return err
 		}
@@ -121,9 +136,35 @@ func (k *keeper) keepKeys() error {
 		if waiting, err = k.settleChores(chores); err != nil {
 			return err
 		}
+		k.endReading()
 		close(chores.done)
 	}
 	return err
+}
+
+func (k *keeper) endReading() {
+	if k.reading != nil {
+		close(k.reading)
+		k.reading = nil
+	}
+}
+
+// standBy passes the time for which another copy is left alone, just after a reading. It makes the further readings
+// that are asked for, since a reading deposes nobody.
+func (k *keeper) standBy(ctx context.Context, wait time.Duration) error {
+	for end := time.Now().Add(wait); ; {
+		if k.endReading(); !time.Now().Before(end) {
+			return nil
+		}
+		if err := pause(ctx, min(time.Until(end), firstPause)); err != nil {
+			return err
+		}
+		if k.reading = k.chores.takeReading(); k.reading != nil {
+			if err := k.keyLog.refresh(ctx); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // rest takes a step of cleaning, or else waits until there is something to do.
@@ -234,5 +275,7 @@ func (k *keeper) waitBriefly(ctx context.Context, wait func()) {
 
 // awaitReading waits until the log has been read.
 func (k *keeper) awaitReading(ctx context.Context) error {
-	return k.awaitKeys(ctx, k.chores.add(func(c *chores) { c.asked = true }))
+	var read chan struct{}
+	k.chores.add(func(c *chores) { c.asked, read = true, c.read })
+	return k.awaitKeys(ctx, read)
 }

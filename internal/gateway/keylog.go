@@ -38,12 +38,13 @@ type keyLog struct {
 
 	rolledBack atomic.Bool // a client has found letters lost since restore last looked; any goroutine may set this
 	rollback   rollbackState
+	standBy    func(context.Context, time.Duration) error // is pause, unless a keeper has work for that time
 }
 
 func newKeyLog(log *slog.Logger) *keyLog {
 	m := &logMailbox{keys: keylog.NewSet(), room: make(chan struct{}, 1), log: log, heads: map[mail.Stream]uint64{}}
 	m.former, m.letters = formerUses{}, newLetterList()
-	return &keyLog{logMailbox: m, Replica: keylog.NewReplica(m.keys)}
+	return &keyLog{logMailbox: m, Replica: keylog.NewReplica(m.keys), standBy: pause}
 }
 
 // settle writes the facts that are due, and has the log decide on offers. If asked, it also sees to it that the log
@@ -96,7 +97,7 @@ func (l *keyLog) commit(ctx context.Context, propose func() keylog.Contents) err
 		switch err := l.attempt(ctx, propose); {
 		case errors.Is(err, errNotWritten):
 		case errors.Is(err, errDeposed): // the other copy needs some time in which it is left alone
-			if err := pause(ctx, rand.N(backoff*min(time.Since(began), maxAttempt)+1)); err != nil {
+			if err := l.standBy(ctx, rand.N(backoff*min(time.Since(began), maxAttempt)+1)); err != nil {
 				return err
 			}
 		default:

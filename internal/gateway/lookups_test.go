@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -171,4 +172,28 @@ func receiptFor(config Config, s *client.Sending) client.Outcome {
 	o := client.Outcome{Message: s.Message, Number: s.Number}
 	o.Delivery.Key, o.Delivery.Receipt.Message = new(chain.Key), s.Message.Position(config.Client.Network)
 	return o
+}
+
+// The gateway loses its term to a rival, which then deletes a key. Its pause is drawn out, so that it cannot end by chance.
+func TestACopyThatHasLostItsTermStillReadsItsLog(t *testing.T) {
+	withUser(t, 64<<20, func(u *user) {
+		k, rival := newKeeper(slog.New(slog.DiscardHandler)), u.log
+		k.keyLog = u.newLog()
+		k.keyLog.standBy = func(ctx context.Context, _ time.Duration) error { return k.standBy(ctx, time.Hour) }
+		u.check(k.keyLog.read(u.ctx))
+		k.keyLog.OpenTerm()
+		u.check(k.keyLog.confirm(u.ctx, keylog.Opening, keylog.Contents{}))
+		u.check(rival.read(u.ctx))
+		u.use("a")
+		go func() { _ = k.keyLog.commit(k.keeping, func() keylog.Contents { return keylog.Contents{} }) }()
+		defer k.stop(client.ErrClosed)
+		time.Sleep(time.Minute)
+		u.forget(1)
+		ctx, cancel := context.WithTimeout(u.ctx, briefWait)
+		defer cancel()
+		u.check(k.awaitReading(ctx))
+		if _, stage := k.keyLog.keys.Get("a"); stage != keylog.Spent {
+			t.Errorf("the key has stage %d", stage)
+		}
+	})
 }

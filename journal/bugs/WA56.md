@@ -11,7 +11,8 @@ State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must
 **Fix.** In part. Every GET and POST about a delivered key first waits for a reading of the log, which cures the case above. The wait ends after 5 s, and nobody waits again until that reading has ended.
 A DELETE does not wait, so it may answer 204 for a key that is deleted already.
 
-What is left is a gateway whose reading takes longer. That takes no fault: a copy that has lost its term pauses for up to 12 s, and reads nothing meanwhile. Two copies with about eight new keys a second gave 9 such answers in about 350 deletions. Reading during that pause has not been tried.
+What is left is a gateway whose reading takes longer. That once took no fault: a copy that had lost its term paused for up to 12 s, and read nothing meanwhile. Two copies with about eight new keys a second gave 9 such answers in about 350 deletions.
+A copy now reads during that pause (`TestACopyThatHasLostItsTermStillReadsItsLog`). That run has not been repeated. A reading still waits behind a write, or a step of cleaning.
 
 A gateway that is cut off sees the same whether or not another copy has deleted the key, so it must answer both cases alike. Waiting without a bound cured that too, and 24 other tests of real gateways passed with it.
 But a gateway that is cut off would then give no receipt or receipt file at all, though it may hold the only copy. That is worse than the bug.
