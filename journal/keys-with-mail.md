@@ -40,6 +40,18 @@ These are single simulated runs of that workload. A wait is one certificate or r
 
 The word takes away the waits after a key's first 1.3 s. With 50 sections those were short, since routes have three hops. The leader shortens the rest by three legs, and is nearest to a quorum.
 
+## Members and clients that are behind
+
+The same traces showed two more waits. Both come from a member that holds a key but nothing that proves it, as it does if it had the key from the table, or its trail has lapsed. In the stand-in 2% of nodes and clients are behind, and with 1,543 sections nearly each of their messages meets a section that is new to them.
+
+| Change | Routed questions in 22 s | Frames a second | Clients' waits for keys, in all | p99 (ms) |
+|---|---|---|---|---|
+| As above, with 400 links of history | 1,061, of which 494 wide | 14,145 | 16 s | 1,471 |
+| A member that is asked for links it cannot prove fetches a checkpoint, once. Before, its peer routed a wide question, and it a narrow one. | About 550, none wide | 13,430 | 16 s | 1,345 |
+| A stale client's first answer reaches the head, or falls back on the table's entry after 1.5 s. Before, it had the entry, and asked for the rest once the receipt had come. | The same | 13,426 | 3 s | 1,305 |
+
+The last change at first had the member fetch a link that the receipt then brought again, and `TestLinksRideAlongOnce` failed. It now fetches nothing for a head that is due for renewal. If churn has replaced the head early, that link can still come twice, as in [K43](bugs/K43.md).
+
 ## What is left
 
 - The first second. The anchors need a trail before they sign, and the trail needs the vouch. A link sent with the `Hello` would save two more legs, but would often come twice, against P5.

@@ -111,6 +111,45 @@ func TestAnchorsWord(t *testing.T) {
 	}
 }
 
+// The members hold the last link of each distant section, with no trail, and their table has the key before that.
+func TestAProofThatAMemberLacks(t *testing.T) {
+	t.Parallel()
+	t.Run("IsFetchedOnceForItsPeers", func(t *testing.T) {
+		t.Parallel()
+		w := newAgedNetwork(t, 2, 12, 3*seats+1)
+		stale, source := w.nodes[3*seats+1], w.status(w.nodes[0]).Ref
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if from == stale && is[*peer.Packet](m) && asksFor(m, source) {
+				t.Error("the peer has routed a question of its own")
+			}
+			return true
+		}
+		if !w.warm().reopen(stale).Counts(source) {
+			t.Error("the peer lacks the key")
+		}
+	})
+	for name, dark := range map[string]bool{"IsFetchedForAStaleClientsFirstAnswer": false, "HoldsThatAnswerOnlyBriefly": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newAgedNetwork(t, 2, 12)
+			member, far := w.nodes[1], w.status(w.nodes[3*seats]).Ref
+			if dark {
+				stop(w.nodes[3*seats:])
+			}
+			client := w.clientAt(member.Address, true)
+			id := w.call(member, call.Prove{Address: far.Prefix.First(), Known: client.Known(far.Prefix), Table: true, Start: true})
+			w.run(2 * time.Second)
+			proved := w.events[id][0].(call.Proved)
+			if _, err := client.Add(w.now, &proved.Proof); err != nil || (proved.Key == far) == dark {
+				t.Errorf("it proves key %v of %v, with the verdict %v", proved.Key, far, err)
+			}
+			if w.run(time.Minute); len(w.events[id]) != 1 {
+				t.Errorf("it has answered %d times", len(w.events[id]))
+			}
+		})
+	}
+}
+
 func TestAClientsQuestionWaitsForTheVouchForANeighboursKey(t *testing.T) {
 	t.Parallel()
 	w, source, _ := mailingNetwork(t)

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -170,7 +171,7 @@ func (s *Server) awaitTable(id call.ID, ask *peer.Ask, lapsed bool, reply func(*
 				s.table.awaitListing(head, admit)
 			default:
 				s.endWait(id)
-				s.serveFromTable(ask, lapsed, reply)
+				s.serveFromTable(id, ask, lapsed, reply)
 			}
 		})
 	}
@@ -182,7 +183,7 @@ func (s *Server) awaitTable(id call.ID, ask *peer.Ask, lapsed bool, reply func(*
 }
 
 // serveFromTable answers as if the client held the table's keys already, and adds those.
-func (s *Server) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
+func (s *Server) serveFromTable(id call.ID, ask *peer.Ask, lapsed bool, reply func(*peer.Tell)) {
 	head := s.atlas.Head(ask.Address)
 	if !s.atlas.Live(head.Key) {
 		reply(nil)
@@ -194,16 +195,24 @@ func (s *Server) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tel
 	}
 	keys, bases, ok := s.atlas.TableBases(head.Ref, known)
 	if !ok && lapsed {
-		keys, bases, ok = s.entryAlone(ask)
+		if entry := s.entryAlone(ask); entry != nil {
+			reply(entry)
+			return
+		}
 	}
 	if !ok || len(keys) == 0 {
 		s.serve(ask, reply)
 		return
 	}
-	// A client with no live key there is served by any. It will ask again if it needs a later one.
-	if key := keys[0]; key.Ref == head.Ref || (lapsed && s.serves(key, ask)) {
-		reply(&peer.Tell{Key: key.Ref, Proof: chain.Proof{Bases: bases[:1]}})
+	entry := &peer.Tell{Key: keys[0].Ref, Proof: chain.Proof{Bases: bases[:1]}}
+	willDo := lapsed && s.serves(keys[0], ask)
+	// A head that is due for renewal has a successor by now. The receipt brings that link, and a fetch would too.
+	if renewed := s.atlas.Age(head.Key) > s.env.Net.Params.Renewal; entry.Key == head.Ref || willDo && renewed {
+		reply(entry)
 		return
+	}
+	if willDo {
+		reply = s.fallingBack(id, entry, reply)
 	}
 	ask.Known = ask.Known.With(keys)
 	s.serve(ask, func(tell *peer.Tell) {
@@ -214,16 +223,36 @@ func (s *Server) serveFromTable(ask *peer.Ask, lapsed bool, reply func(*peer.Tel
 	})
 }
 
-// entryAlone returns the table's key at an address, if that will do for a client that holds no live one. It is for a
+// fallingBack returns a reply that gives the table's entry, if no better answer comes soon. A client with no live key
+// asks while its message is on its way. The receipt will be under the head, so that is worth a short wait.
+func (s *Server) fallingBack(id call.ID, entry *peer.Tell, reply func(*peer.Tell)) func(*peer.Tell) {
+	timer := new(env.Timer)
+	s.waiting[id] = timer
+	s.env.Set(timer, firstTurn, func() {
+		s.endWait(id)
+		reply(entry)
+	})
+	return func(tell *peer.Tell) {
+		if timer.Running() {
+			s.endWait(id)
+			reply(cmp.Or(tell, entry))
+		}
+	}
+}
+
+// entryAlone answers with the table's key, if that will do for a client that holds no live one, or else nil. It is for a
 // node that has skipped the links from that key to its own head, and would otherwise fetch the whole chain for the client.
-func (s *Server) entryAlone(ask *peer.Ask) ([]chain.Trusted, []chain.Base, bool) {
+func (s *Server) entryAlone(ask *peer.Ask) *peer.Tell {
 	entry, _ := s.atlas.Table.At(ask.Address)
 	key, held := s.atlas.Table.Key(entry.ID)
 	if !held || !s.serves(key, ask) || slices.Contains(ask.Known.Heads, key.Ref) {
-		return nil, nil, false
+		return nil
 	}
 	base, listed := s.atlas.Table.Base(key)
-	return []chain.Trusted{key}, []chain.Base{base}, listed
+	if !listed {
+		return nil
+	}
+	return &peer.Tell{Key: key.Ref, Proof: chain.Proof{Bases: []chain.Base{base}}}
 }
 
 // serves reports whether a key will be live at a client that asks about some address, whatever its clock.

@@ -303,7 +303,7 @@ func (fr *fetcher) ask(f *fetch) {
 	// One of the two ways may be blocked. An answer with a checkpoint has no trail, so the two take turns.
 	ask.Checkpoint = ask.Checkpoint || f.attempt > 2 && f.attempt%2 == 1 && fr.atlas.Unseconded(fr.env.Now, f.unseconded)
 	ask.Census = ask.Census || slices.ContainsFunc(f.wants, func(w want) bool { return w.census })
-	ask.Word = f.attempt == 0 && fr.takesWord(f.scope)
+	ask.Word = f.attempt < relay.FirstGuarded && fr.takesWord(f.scope)
 	if f.contested {
 		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
 	}

@@ -43,6 +43,7 @@ func (s *Server) Ask(from quorum.PublicKey, m *peer.Ask) {
 func (s *Server) answer(from quorum.PublicKey, m *peer.Ask, asked time.Time) {
 	if m.Brief {
 		s.table.spareWalk(from, m)
+		m.Forward = m.Forward || s.owesProof(from, m)
 	}
 	s.serve(m, func(tell *peer.Tell) {
 		if tell == nil {
@@ -64,6 +65,16 @@ func (s *Server) answer(from quorum.PublicKey, m *peer.Ask, asked time.Time) {
 		s.offerRevisions(from, m.Revision) // first, since a checkpoint may need them
 		s.env.Send(chain.Contact{Key: from}, tell)
 	})
+}
+
+// owesProof reports whether a peer in the section lacks a few links for which this node has neither a checkpoint nor a
+// trail. The node then fetches one for all its peers and clients. Each peer would otherwise route a wide question.
+func (s *Server) owesProof(asker quorum.PublicKey, ask *peer.Ask) bool {
+	head := s.atlas.Head(ask.Address)
+	if _, ours := s.atlas.Own().Find(asker); !ours || !s.atlas.Live(head.Key) {
+		return false
+	}
+	return s.prover.needsTrail(ask, head) && s.atlas.Near(head.Ref, ask.Known, atlas.MaxPushed)
 }
 
 // Arrived answers a question that was routed here. The relays add the trail, if it takes one.
