@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,6 +40,75 @@ func TestAnIdleStreamAsksNoQuorum(t *testing.T) {
 			w.Errorf("members have given %d words", questions.Load())
 		}
 		w.mailboxHas("1", "2")
+	})
+}
+
+func TestABusyStreamAsksNoQuorum(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var questions atomic.Int32
+		for _, n := range w.members(alice()) {
+			w.do(func() { n.says = func(*call.Word) bool { questions.Add(1); return true } })
+		}
+		c := w.connected(client.Config{Secret: alice()})
+		var texts []string
+		var last *client.Sending
+		for i := range 100 {
+			texts = append(texts, strconv.Itoa(i))
+			last = w.send(c, texts[i])
+			time.Sleep(acceptTime / 2)
+		}
+		if w.arrives(last); questions.Load() > 0 {
+			w.Errorf("members have given %d words", questions.Load())
+		}
+		w.mailboxHas(texts...)
+	})
+}
+
+// A clone with a faster clock signs a rival, which a liar refuses. The liar puts any lift that it gets on the true letter.
+func TestTheRivalOfACloneMovesNoMail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var signed []mail.Message
+		w.watchSends(func(send call.Send) (err error) {
+			w.do(func() {
+				if signed, err = append(signed, send.Messages[0]), mail.ErrUnavailable; len(signed) == 1 {
+					err = mail.ErrOutranked
+				}
+			})
+			return err
+		})
+		clone := w.connected(client.Config{Secret: alice(), Raw: true})
+		w.send(clone, "rival")
+		time.Sleep(time.Second)
+		w.must(clone.Close())
+		rival := signed[len(signed)-1]
+		if rival.Rank == signed[0].Rank {
+			w.Fatal("the clone has not signed its rival again")
+		}
+		letter := mail.Message{Stream: rival.Stream, Payload: []byte("true"), Rank: mail.RankAt(time.Now().Add(-time.Minute))}
+		letter.Sign(w.chain.Network, alice())
+		w.hold([]mail.Message{letter}, 0, 1)
+		w.hold(w.chainOf(1, letter.Rank+mail.RankStep, nil, "later"), 0, 1)
+		if mail.IsLift(rival.Rank) {
+			w.do(func() { w.boxes[rival.Stream].lift = rival.Lift(rival.Position(w.chain.Network)) })
+		}
+		w.rawMailboxHas("true", "later")
+	})
+}
+
+// The lifted letter has been read as it stood, and the one behind it counts on the lift.
+func TestALiftHoldsForTheLettersBehindIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		now := mail.RankAt(time.Now())
+		guesses, reader := w.chainOf(2, now+mail.GuessMark, nil, "1", "3"), w.open(client.Config{Secret: bob(), Raw: true})
+		w.hold(guesses, 0, 1)
+		w.marked(reader, "1")
+		w.hold(w.chainOf(1, now+5*mail.RankStep, nil, "2"), 0, 1)
+		w.hold(guesses, 0, 2)
+		lifted := guesses[0]
+		rank, _ := mail.LiftAbove(now + 5*mail.RankStep)
+		lifted.SetRank(w.chain.Network, alice(), rank)
+		w.do(func() { w.boxes[lifted.Stream].lift = lifted.Lift(lifted.Position(w.chain.Network)) })
+		w.marked(reader, "2", "3")
 	})
 }
 

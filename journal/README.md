@@ -76,7 +76,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Success means saved](saved-means-saved.md)
 - [A client that lasts, and one-offs](turns.md)
 - [Order without a poll for each message](polls.md)
-- [A quorum checks every rank](rank-checks.md), and then [the voters](guesses.md)
+- [A quorum checks every rank](rank-checks.md), and then [the voters](guesses.md), also [for followers](followers.md)
 - [Clients and a rolled-back section](rollbacks.md)
 - [Mail behind a gap](gaps.md)
 - [Sections that are restored](restored-sections.md)

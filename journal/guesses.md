@@ -97,11 +97,4 @@ The new builds have other changes too. Most of the gain in p99 is in the first 1
 
 In the simulator, p99 is set by the 2 to 4% of messages that follow another in their stream, and still poll. The others have a p99 of about 490 ms. Under a hot load, polls are over half of all frames.
 
-This sketch would let followers guess too. It is neither modelled nor built.
-
-- A second mark tells a guess that follows a guess. Voters check the first that is uncertain.
-- A stream still has one lift, for the first of its queue. The low bits of its rank count the guesses that it covers, up to 255, so `Ceiling` must widen.
-- A restored client first asks for an earlier lift, as a repeat does.
-- Guesses that a lift does not cover need the claim that the sender's other mail is read.
-
-[GU6](bugs/GU6.md) and [GU7](bugs/GU7.md) should be closed first, since they change what a claim carries.
+[Followers have guessed too](followers.md) since, which has also replaced the lift that raised nothing.

@@ -32,8 +32,8 @@ The review argued three more, each of which needs clocks that disagree. Tests ha
 | Attack | State | Test |
 |---|---|---|
 | Mail waits behind a guess from before a refounding, which voters pass unchecked ([GU5](bugs/GU5.md)) | Fixed | `TestAnOldGuessVouchesForNoLaterMail` |
-| After a destination's rollback, a liar serves a lifted message's guess in a sequel ([GU6](bugs/GU6.md)) | **Open** | `TestASequelsReaderTakesNoBareGuess` |
-| A liar puts the unannounced lift of a clone's rival on the true message ([GU7](bugs/GU7.md)) | **Open** | `TestTheLiftOfAClonesRivalMovesNoMail` |
+| After a destination's rollback, a liar serves a lifted message's guess in a sequel ([GU6](bugs/GU6.md)) | Fixed | `TestASequelsReaderTakesNoBareGuess` |
+| A liar puts the unannounced lift of a clone's rival on the true message ([GU7](bugs/GU7.md)) | Fixed | `TestTheRivalOfACloneMovesNoMail` |
 
 ## Leaps
 

@@ -12,55 +12,62 @@ import (
 // for a guess only if the guess is above all of the sender's other streams to the recipient. An honest member of any
 // quorum knows every rank that has had a receipt, so a certified guess is in order.
 //
-// A refused guess cannot be taken back, since a liar may keep its signature, or even its certificate. The sender signs
-// the same position again with a rank that a quorum has given, which is a lift. Every attestation from that position on
-// carries the lift, so no reader takes the guess without it.
+// A refused guess cannot be taken back, since a liar may keep its signature, or even its certificate. The sender asks a
+// quorum, and then signs each of its guesses again, at the same position:
 //
-// A stream has one guess at a time, and none after a lift. A later guess thus shows that every earlier one was
-// certified as it stood, so a box needs only its latest guess and its latest lift. model/guess_test.go has the rules.
+//	confirmed  It is in order as it stands. Only the voters need to know.
+//	a lift     It is the first, and needs a higher rank. Every attestation from there on carries the lift.
+//	raised     It follows the lift and needs the lift's rank, so voters pass it only along with that lift.
+//
+// A sender lifts only after receipts without a lift, so a box needs only its latest.
+// model/guess_test.go and model/followers_test.go have the rules.
 
 // RankMargin is how far a rank from the clock must be above the sender's others. That clears any step by which a
 // sender follows one of them.
 const RankMargin = 8
 
-// GuessMark is added to a clock's rank to make it a guess.
-const GuessMark = RankStep / 2
-
-// GuessReach is how far above a guess the ranks of the messages behind it may be, for its check to hold for them.
-//
-// Voters pass a guess from before a refounding. They allow for this reach, so that such a guess stands for no message
-// that was submitted after the refounding.
-func GuessReach(n *chain.Network) uint64 { return uint64(n.Params.Skew.Milliseconds()) * RankStep }
+// A mark is added to a clock's rank.
+const (
+	raisedMark   = RankStep / 4
+	GuessMark    = 2 * raisedMark // of a guess whose predecessors all have receipts
+	FollowerMark = 3 * raisedMark // of any other guess
+)
 
 // IsGuess reports whether a rank is one.
-func IsGuess(rank uint64) bool { return rank%RankStep == GuessMark }
+func IsGuess(rank uint64) bool { return rank%RankStep == GuessMark || rank%RankStep == FollowerMark }
 
-// IsLift reports whether a rank is a lift's. It is even, but neither a clock's nor a guess.
-func IsLift(rank uint64) bool { return rank%2 == 0 && rank%GuessMark != 0 }
+// IsLift reports whether a rank is a lift's. It is even, and has no mark.
+func IsLift(rank uint64) bool { return rank%2 == 0 && rank%raisedMark != 0 }
 
-// VotersCheck reports whether a rank is a guess or a lift, and so needs no question before a node sees it.
-func VotersCheck(rank uint64) bool { return IsGuess(rank) || IsLift(rank) }
+// IsRaised reports whether a rank is that of a guess which counts on an earlier message's lift.
+func IsRaised(rank uint64) bool { return rank%RankStep == raisedMark }
 
-// LiftAbove returns the lowest rank of a lift above a rank.
-func LiftAbove(rank uint64) uint64 {
-	for rank++; !IsLift(rank); {
-		rank++
-	}
-	return rank
+// VotersCheck reports whether a rank is a guess, a lift or raised, and so needs no question before a node sees it.
+func VotersCheck(rank uint64) bool { return rank%2 == 0 && rank%RankStep != 0 }
+
+// FromClock reports whether a rank tells when its message was sent. Any other may have been asked for.
+func FromClock(rank uint64) bool { return rank%RankStep <= 1 || IsGuess(rank&^1) }
+
+// Confirmed returns the rank of a guess that a quorum has found in order.
+func Confirmed(guess uint64) uint64 { return guess + 1 }
+
+// LiftAbove returns the rank of a lift that clears another rank, and the rank of the guesses that the lift raises.
+func LiftAbove(rank uint64) (lift, raised uint64) {
+	raised = (rank+RankMargin+RankStep-raisedMark)/RankStep*RankStep + raisedMark
+	return raised + 2, raised
 }
 
-// Ceiling returns the highest rank that a message may bear, if a quorum knows none above this one. A guess may have
-// been lifted to just above itself without an announcement.
+// Ceiling returns the highest rank that a message may bear, if a quorum knows none above this one.
 func Ceiling(rank uint64) uint64 {
 	if IsGuess(rank) {
-		return LiftAbove(rank)
+		return Confirmed(rank)
 	}
 	return rank
 }
 
-// Lift is the second rank of the message with a number. The zero value stands for none.
+// Lift is the second rank of a message, and the least of all that follow it. The zero value stands for none.
 type Lift struct {
-	Number uint64
+	Number uint64 // as the sender has it, also in a sequel
 	SignedRank
 	// Previous and Content lead to the Hash that is signed. Without them a liar could give the lift any number and stream.
 	Previous, Content quorum.Hash
@@ -76,7 +83,7 @@ func (l Lift) Position() Position { return Position{l.Number, l.Hash} }
 
 // In reports whether l's hash is that of a message with l's number in a stream, or l is none. It checks no signature.
 func (l Lift) In(n *chain.Network, s Stream) bool {
-	return l == Lift{} || Position{l.Number - 1, l.Previous}.Next(n, s, l.Content) == l.Position()
+	return l == Lift{} || Position{l.Number - 1, l.Previous}.Next(n, s.Original(), l.Content) == l.Position()
 }
 
 // Code implements the canonical encoding, of a lift that is not zero.
@@ -119,9 +126,12 @@ func (l Lift) Join(other Lift) Lift {
 	return other
 }
 
+// ReachedBy reports whether the message with some number in a stream or sequel is the lifted one, or follows it.
+func (l Lift) ReachedBy(s *Stream, number uint64) bool { return l.Number <= s.Base.Number+number }
+
 // UpTo returns what a claim for a stream up to a number carries of l.
-func (l Lift) UpTo(number uint64) Lift {
-	if l.Number > number {
+func (l Lift) UpTo(s *Stream, number uint64) Lift {
+	if !l.ReachedBy(s, number) {
 		return Lift{}
 	}
 	return l
@@ -143,7 +153,8 @@ func AbsentPosition(number, nonce uint64) Position {
 }
 
 // DrainedPosition is that of the same claim about a guess, which adds that the sender's other streams hold no mail.
-// Nobody could name it before the guess was signed. So all mail that had a receipt by then has been read.
+// The hash is that of the guess or of a later message. Nobody could name the claim before that message was signed.
+// So all mail that had a receipt by then has been read.
 //
 // A stream's first message also follows mail that was only accepted. So its claim says how far the other streams have
 // come, by the sum of those that neither section has closed.

@@ -276,7 +276,7 @@ func (e *encodings) addLift(b *chaintest.Builder, stream mail.Stream, after mail
 	m, position := mail.NewMessage(n, alice, stream, after, []byte("slow"))
 	m.SetRank(n, alice, mail.RankStep+mail.GuessMark)
 	e.add("a guess", "Message", &m, m.Signs(n, position))
-	rank := mail.LiftAbove(mail.Ceiling(2*mail.RankStep + mail.GuessMark))
+	rank, raised := mail.LiftAbove(2*mail.RankStep + mail.GuessMark)
 	question := call.Question{
 		Asker: alice.Public(), Key: b.Head(stream.Owner(mail.Outbox)).Ref, Streams: []mail.Stream{stream},
 		Floor: m.Rank - 1, Announces: mail.Announce(n, alice, position, rank),
@@ -289,6 +289,14 @@ func (e *encodings) addLift(b *chaintest.Builder, stream mail.Stream, after mail
 	e.add("the guess, lifted", "Message", &m, m.Signs(n, position))
 	lifted := mail.Claim{Box: mail.Inbox, Stream: stream, Position: position, Full: true, Lift: m.Lift(position)}
 	e.add("with that lift", "Claim", &lifted, n.Digest("claim", &lifted))
+	follower, next := mail.NewMessage(n, alice, stream, position, []byte("behind"))
+	follower.SetRank(n, alice, 2*mail.RankStep+mail.FollowerMark)
+	e.add("a guess that follows it", "Message", &follower, follower.Signs(n, next))
+	follower.SetRank(n, alice, raised)
+	e.add("the follower, raised", "Message", &follower, follower.Signs(n, next))
+	lifted.Stream = stream.Sequel(position)
+	lifted.Position = lifted.Stream.OwnPosition(next)
+	e.add("of a sequel behind that lift", "Claim", &lifted, n.Digest("claim", &lifted))
 }
 
 // attest certifies a claim in a batch of three, so that its path turns both ways.

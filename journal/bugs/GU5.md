@@ -10,6 +10,8 @@ State: fixed.
 
 **Fix.** A guess stands only for messages whose ranks are at most the clocks' tolerance above its own. A quorum checks the others. Voters pass a guess only if all of that reach is from before the refounding. The client need not know of the refounding, which it may learn of only with its next receipt.
 
-**Test.** `TestAnOldGuessVouchesForNoLaterMail` in `client`, `TestVotersCheckAGuessFromJustBeforeARefounding` in `internal/protocol/core`, and "a guess vouches for no message that is ranked long after it" in TypeScript. The first has scripted voters, so no test has a real refounding and a client together.
+[Every message has its own guess](../followers.md) since, and no guess stands for another.
+
+**Test.** `TestAnOldGuessVouchesForNoLaterMail` in `client`, and `TestVotersCheckAGuessFromJustBeforeARefounding` in `internal/protocol/core`. The first has scripted voters, so no test has a real refounding and a client together.
 
 **Cost.** One question, if mail has waited behind an unseen guess that is over five minutes older.

@@ -10,8 +10,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [GU6](GU6.md): After a recipient's section has been rolled back, a hostile member there can have a letter read before earlier mail from another client of its sender, whose clock is faster. It needs the letter's refused guess, from a member of the sender's section. Nothing is lost or repeated, and each stream keeps its order. (`TestASequelsReaderTakesNoBareGuess`)
-- [GU7](GU7.md): If two live clones of one client sign rivals at one number, and one clone's clock is faster, a hostile member in each of the two sections can have the true letter read after the sender's later mail in other streams. Nothing is lost or repeated, and each stream keeps its order. (`TestTheLiftOfAClonesRivalMovesNoMail`)
+None is open.
 
 ## Limits that can lose mail or answer wrongly
 

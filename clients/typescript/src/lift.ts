@@ -1,12 +1,14 @@
-// Finding the rank of a lift, for a guess that has been refused: docs/api.md, "Order".
+// Finding the second ranks of guesses, the first of which has been refused: docs/api.md, "Order".
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
-import { absentHash, ceiling, liftAbove } from "./guess.js";
+import { staleRank } from "./epoch.js";
+import { absentHash, confirmed, isGuess, liftAbove, margin, opensGuesses, votersCheck } from "./guess.js";
 import type { Identity } from "./identity.js";
-import { messageDigest, onlyDevice, passFor, type Place, Position, streamID, verifyReceipt } from "./mail.js";
+import { type Claim, messageDigest, onlyDevice, passFor, type Place, Position, type Stream, streamID, verifyReceipt } from "./mail.js";
 import { canvass } from "./marks.js";
+import { greater } from "./order.js";
 import { backOff, Deadline } from "./patience.js";
 import type { Limits } from "./questions.js";
 import { quorum } from "./quorum.js";
@@ -26,15 +28,26 @@ export interface Refused extends Place {
 }
 
 /**
- * Resolves with the rank of a guess's lift, or with nothing if the message has been delivered as it stood. It rejects
- * once the client is closed. Later mail may follow the guess already, so a higher rank takes two steps.
+ * Resolves with the ranks to sign for a refused guess and those behind it, given their present ones. They stay as they
+ * are if the guess has been delivered. There are none if it follows a lift that has left it out. It rejects once the client is closed.
+ * Later mail may follow the guess already, so a lift takes two steps.
  */
-export async function liftRank(section: Section, identity: Identity, guess: Refused, limits: Limits): Promise<bigint | undefined> {
-  const raised = liftAbove(ceiling(guess.above));
-  const raises = guess.above >= guess.least && await announce(section, identity, guess, raised, limits);
-  if (!raises && guess.least === guess.rank) return liftAbove(guess.rank);
-  if (!(await isAbsent(section, identity, guess))) return undefined;
-  return raises ? raised : liftAbove(guess.least);
+export async function secondRanks(section: Section, identity: Identity, guess: Refused, ranks: bigint[], limits: Limits): Promise<bigint[] | undefined> {
+  const { number } = guess.position;
+  let { above } = guess;
+  const inOrder = (rank: bigint) => isGuess(rank) && above + margin <= rank && !staleRank(section.around.network, rank);
+  const confirm = (rank: bigint) => (inOrder(rank) ? confirmed(rank) : rank);
+  if (inOrder(guess.rank)) return ranks.map(confirm);
+  if (number > 1n && !opensGuesses(guess.rank)) { // this client may not have seen the receipt before it
+    const { position, lift } = await askDestination(section, identity, guess.stream, number - 1n);
+    if (position.number >= number) return ranks;
+    if (lift) return undefined;
+  }
+  if (!(await announce(section, identity, guess, liftAbove(greater(above, guess.least)).lift, limits))) above = 0n;
+  if (inOrder(guess.rank)) return ranks.map(confirm);
+  if ((await askDestination(section, identity, guess.stream, number)).position.number > 0n) return ranks;
+  const { lift, raised } = liftAbove(greater(above, guess.least));
+  return [lift, ...ranks.slice(1).map((rank) => (votersCheck(rank) && !inOrder(rank) ? greater(rank, raised) : confirm(rank)))];
 }
 
 /** Has a quorum store a rank. It resolves with false if a quorum knows of no rank to follow, which was then a liar's. */
@@ -56,36 +69,36 @@ async function announce(section: Section, identity: Identity, guess: Refused, ra
   return stored === true;
 }
 
-/** Has one member after another ask the recipient's section, until a quorum there has the message or lacks it. */
-async function isAbsent(section: Section, identity: Identity, guess: Place): Promise<boolean> {
+/** Has one member after another ask the recipient's section, until a quorum there claims to have a message or to lack it. */
+async function askDestination(section: Section, identity: Identity, stream: Stream, number: bigint): Promise<Claim> {
   const { closed, onTrouble } = section.around;
   const over = new Deadline(Infinity, closed);
-  let absent: boolean | undefined;
+  let claim: Claim | undefined;
   for (let turn = 0; !over.signal.aborted; turn++) {
     const members = await section.inTurn().catch((error) => (onTrouble(error), []));
     const member = members[turn % members.length];
     const [call, gap] = [new Deadline(callTime, over.signal), new Deadline(answerTime, over.signal)];
-    const answer = member ? askDestination(section, identity, guess, member, call.signal) : Promise.resolve(undefined);
+    const answer = member ? askThrough(section, identity, stream, number, member, call.signal) : Promise.resolve(undefined);
     void answer.then((said) => {
-      absent ??= said;
-      if (absent !== undefined) over.end();
+      claim ??= said;
+      if (claim) over.end();
     }, (error) => void (call.signal.aborted || onTrouble(error))).finally(() => (call.end(), gap.end()));
     await gap.ended();
     await backOff(turn, over.signal);
   }
   closed.throwIfAborted();
-  return absent === true;
+  return claim!;
 }
 
-async function askDestination(section: Section, identity: Identity, { stream, position }: Place, member: Member, signal: AbortSignal): Promise<boolean> {
+async function askThrough(section: Section, identity: Identity, stream: Stream, number: bigint, member: Member, signal: AbortSignal): Promise<Claim> {
   const { verifier, around: { network } } = section;
   const nonce = BigInt(`0x${hex.encode(randomBytes(8))}`) | 1n;
   const known = verifier.known(verifier.head(stream.recipient).prefix.slice(0, -2));
   const pass = passFor(network.id, identity, member.key);
-  const { attestation, proof } = await api.receipt(member.api, { stream, number: position.number, pass, known, absent: nonce }, signal);
+  const { attestation, proof } = await api.receipt(member.api, { stream, number, pass, known, absent: nonce }, signal);
   const claimed = attestation.claim.position;
-  const absent = claimed.number === 0n && claimed.hash === absentHash(position.number, nonce);
-  must(streamID(attestation.claim.stream) === streamID(stream) && (absent || claimed.number >= position.number), "an attestation is for other messages");
+  const absent = claimed.number === 0n && claimed.hash === absentHash(number, nonce);
+  must(streamID(attestation.claim.stream) === streamID(stream) && (absent || claimed.number >= number), "an attestation is for other messages");
   await section.verify(member, attestation.key, proof, (by, now) => verifyReceipt(by, now, { message: claimed, later: [], attestation }));
-  return absent;
+  return attestation.claim;
 }

@@ -1,6 +1,6 @@
 // Gaps and late mail: docs/api.md, "Gaps, late mail and rivals".
 
-import { guessMark } from "./guess.js";
+import { fromClock } from "./guess.js";
 import { type Place, start, type Stream, streamID } from "./mail.js";
 import { isSequel, originalOf } from "./sequel.js";
 import type { Hex } from "./wire.js";
@@ -69,7 +69,6 @@ export class Turns {
   private overtaken(stream: Stream): boolean {
     const [rank, top] = [this.rankOf(stream), this.ranks.get(stream.sender) ?? 0n];
     if (rank === 0n || rank >= top) return false;
-    const fromClock = rank % guessMark <= 1n; // or it was asked for, and tells nothing of the time
-    return (fromClock && top - rank > onItsWay) || rank < BigInt(this.refounded) * rankStep;
+    return (fromClock(rank) && top - rank > onItsWay) || rank < BigInt(this.refounded) * rankStep;
   }
 }

@@ -5,6 +5,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type SignedRank, streamID, type Word } from "../src/mail.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
+import { RefusedError } from "../src/api.js";
 import { isLift } from "../src/guess.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
@@ -360,22 +361,29 @@ describe("across restarts", { timeout: 600_000 }, () => {
     });
   }
 
-  test("a guess vouches for no message that is ranked long after it", async (t) => {
-    const [sender, to, { fetch }, { now }] = [await open(t, new Identity()), `${new Identity()}`, globalThis, Date];
-    await sender.send(to, "1");
-    let [asked, saved, questions] = [() => {}, () => {}, 0];
-    const [asking, saving] = [new Promise<void>((go) => (asked = go)), new Promise<void>((go) => (saved = go))];
+  test("messages that follow one without a receipt have guesses of their own, and ask no quorum", async (t) => {
+    const [sender, bob] = [await open(t, new Identity()), await open(t, new Identity())];
+    const calls = t.mock.method(globalThis, "fetch");
+    const sendNext = (): void => void sent.push(sender.send(`${bob.identity}`, "3", { onSaved: () => void sent.push(sender.send(`${bob.identity}`, "4")) }));
+    const sent: Promise<unknown>[] = [];
+    await Promise.all([sender.send(`${bob.identity}`, "1"), sender.send(`${bob.identity}`, "2", { onSaved: sendNext })]);
+    await sender.flush();
+    await Promise.all(sent);
+    assert.deepEqual(calls.mock.calls.map(({ arguments: [url] }) => `${url}`).filter((url) => url.endsWith("/Marks")), []);
+    assert.deepEqual((await drain(bob)).map(text), [..."1234"]);
+  });
+
+  test("a guess that is refused for no reason is confirmed, and no claim carries that", async (t) => {
+    const [sender, bob, { fetch }] = [await open(t, new Identity()), await open(t, new Identity()), globalThis];
+    let refused = false;
     t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => {
-      if (url.endsWith("/Marks")) questions++;
-      if (!url.endsWith("/Receipt")) return fetch(url, request);
-      asked();
-      return saving.then(() => fetch(url, request));
+      if (!url.endsWith("/Send") || refused) return fetch(url, request);
+      refused = true;
+      return Promise.reject(new RefusedError("outranked", "so it says"));
     });
-    const guess = sender.send(to, "2");
-    await asking;
-    const clock = t.mock.method(Date, "now", () => now() + 6 * 60_000);
-    await Promise.all([guess, sender.send(to, "3", { onSaved: () => (clock.mock.restore(), saved()) })]);
-    assert.ok(questions > 0);
+    const deliveries = await Promise.all([..."12"].map((content) => sender.send(`${bob.identity}`, content)));
+    assert.deepEqual(deliveries.map(({ receipt }) => receipt.attestation.claim.lift), [undefined, undefined]);
+    assert.deepEqual((await drain(bob)).map(text), [..."12"]);
   });
 
   test("a copy that has only the guess gets the receipt of its lift, and moves nothing", async (t) => {

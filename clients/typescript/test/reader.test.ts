@@ -432,6 +432,18 @@ test("a guess that a member serves is read with the lift that its claim carries"
   assert.deepEqual(await restartingReader(t)(...runsOf(guess, 0, 1, lift), ...runsOf(other)), ["1", "2"]);
 });
 
+test("a guess in a sequel is read with its lift, and so is one behind it", async (t) => {
+  const now = rankAt(Date.now());
+  const [other, guesses, rank] = [chainOf(1, now + rankAt(5), [], "1"), chainOf(2, now + guessMark, [], "023"), now + rankAt(5) + 2n];
+  const position = positionOf(zeros, guesses[1]!);
+  const signature = alice.sign(messageDigest(zeros, position, rank));
+  const lift = { ...position, rank, signature, previous: guesses[1]!.after.hash, content: contentOf(guesses[1]!) };
+  for (const base of [1, 2]) {
+    const read = await restartingReader(t)(...runsOf(guesses, base, 3, lift), ...runsOf(other));
+    assert.deepEqual(read.map((marked) => marked.match(/\d/)![0]), ["1", ...["2", "3"].slice(base - 1)]);
+  }
+});
+
 test("a file that a gap has divided arrives whole", async (t) => {
   const envelope = { size: 4 * partSize, type: "", name: "", sent: undefined, answers: undefined, deadline: undefined, confirm: false };
   const parts = [0, 1, 2, 3].map((index) => plaintextOf({ envelope, index, data: utf8("x".repeat(partSize)) }));

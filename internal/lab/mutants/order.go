@@ -33,7 +33,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: voters do not check a guess",
-			"internal/protocol/stream/guess.go", "l.highestBeside(e)+mail.RankMargin > g.rank", "false",
+			"internal/protocol/stream/guess.go", "least := gs.highestBeside(e) + mail.RankMargin", "least := uint64(0)",
 			inPackage("protocol/core", "TestGuess/IsCertifiedOnly"), "gets [1-9] votes",
 		},
 		{
@@ -43,8 +43,13 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a member signs without the lift that it has",
-			"internal/protocol/round/voter.go", "case !item.Lift.Covers(e.Lift.UpTo(item.Position.Number)):", "case false:",
+			"internal/protocol/round/voter.go", "case !item.Lift.Covers(r.ledger.Carried(e, item.Position.Number)):", "case false:",
 			inPackage("protocol/core", "TestLift/IsInEvery"), "without the lift",
+		},
+		{
+			"order: voters pass a raised guess without its lift",
+			"internal/protocol/stream/guess.go", " && e.Lift.Number < number && e.Lift.Rank > m.Rank", "",
+			inPackage("protocol/core", "TestFollower/IsNotRaised"), "members vote for it",
 		},
 		{
 			"order: a member copies a guess without its lift",

@@ -58,6 +58,7 @@ type device struct {
 	life   *life
 	dir    directory
 	backup directory
+	lead   time.Duration // of the clock by which it ranks its mail
 	// forgetful says that it has been put back or wiped.
 	forgetful bool
 	// What any of its lives has read, has acknowledged, and has been told that a quorum knows that of.
@@ -229,7 +230,7 @@ func (l *life) write(to *person, size int) {
 			o.follows = append(o.follows, last.follows...)
 		}
 	}
-	// All clocks agree, so it follows whatever has a receipt.
+	// It follows whatever has a receipt.
 	open := func(n *note) bool { return n.from.person != l.person || !n.receipt }
 	o.follows = slices.Concat(o.follows, slices.DeleteFunc(slices.Clone(to.inbound), open))
 	n := &note{id: len(w.people.notes), from: l.device, to: to, size: size, follows: o.follows}
@@ -244,6 +245,7 @@ func (l *life) write(to *person, size int) {
 		return signed
 	}
 	w.figures.Messages++
+	o.core.NextRank(w.Now().Add(l.lead)) // ranks never fall
 	l.machine.Step(w.Now(), clientcore.Submit{Stream: o.core, Signed: sign(o.core.Name(), o.core.Tail()), Rewrite: sign})
 	w.after(0, l.queueTurn)
 }
@@ -498,10 +500,8 @@ func (ps *people) settle() {
 		}
 	}
 	ps.demand(devices, func(d *device) string {
-		for _, o := range d.life.flows {
-			if len(o.queue) > 0 {
-				return fmt.Sprintf("has no receipt for %v: %v, %v", o.queue[0], o.core.Refusal(), o.core.Trouble())
-			}
+		if complaint := d.unreceipted(); complaint != "" {
+			return complaint
 		}
 		if i := slices.IndexFunc(d.inbound, func(n *note) bool { return n.accepted && d.life.lacks(n) }); i >= 0 {
 			return fmt.Sprintf("has not read %v, which was accepted: %v", d.inbound[i], d.life.perusal.task.Trouble())
@@ -525,6 +525,16 @@ func (ps *people) settle() {
 		}
 		return ""
 	})
+}
+
+// unreceipted describes a device's first note without a receipt, if it has one.
+func (d *device) unreceipted() string {
+	for _, o := range d.life.flows {
+		if len(o.queue) > 0 {
+			return fmt.Sprintf("has no receipt for %v: %v, %v", o.queue[0], o.core.Refusal(), o.core.Trouble())
+		}
+	}
+	return ""
 }
 
 // demand fails the run unless, within the deadline, no device has anything to complain of.

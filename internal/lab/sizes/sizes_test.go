@@ -36,7 +36,7 @@ var oversized = map[string]int{
 	"internal/protocol/leader.Leaders":      78,
 	"internal/protocol/round.Rounds":        88,
 	"internal/protocol/space.Accounts":      44,
-	"internal/protocol/stream.Ledger":       55,
+	"internal/protocol/stream.Ledger":       49,
 	"internal/protocol/table.Table":         45,
 }
 

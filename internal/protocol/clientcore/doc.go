@@ -18,7 +18,7 @@
 //   - section.go, refresh.go and member.go find the members, and rank them.
 //   - busy.go and silence.go tell when the section is to be left alone.
 //   - stream.go holds signed messages until a verified receipt covers them, and rank.go orders one stream after another.
-//   - guess.go leaves a rank to the voters, and lift.go raises one that they refuse. rank_check.go has a quorum check the rest.
+//   - guess.go leaves a rank to the voters, and lift.go answers their refusal. rank_check.go has a quorum check the rest.
 //   - resume.go goes on in a stream that an earlier client has given up.
 //   - hold.go keeps messages back until their application lets them go.
 //   - recount.go settles a stream in which another copy of its sender has gone on.

@@ -8,61 +8,70 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-// A message that finds its stream idle goes with a guess for its rank, and the voters check that (mail/lift.go).
-// Their check comes after the guess is first shown, so it also holds for the messages in its reach that have been
-// submitted by then.
+// A message goes with a guess for its rank, and the voters check that (mail/lift.go).
 
 // guessState is how far a stream has come with guesses.
 type guessState uint8
 
 const (
-	mayGuess  guessState = iota // its next guess awaits an idle stream
-	unshown                     // the first of the queue is a guess that no node has seen
+	mayGuess  guessState = iota // it awaits no answer
+	unshown                     // the first of the queue is a guess that has found the stream idle, and that no node has seen
 	headAsked                   // likewise, and a member has been asked whether the stream is whole
 	repeating                   // its first message is another client's, whose rank it does not know
 	hasLifted                   // it has a lift, and guesses no more
+	leftOut                     // likewise, and the first of the queue is a guess that the lift has left out
 )
 
-// guesses reports whether the stream's next message may be a guess.
+// guessMark returns the mark of the stream's next message, or 0 if that may not be a guess.
 //
 // A held message may be signed again by a copy that has only its content, and that copy would know of no guess.
 // A sender that never sends again could lift none. A stream's first message asks instead if earlier mail is known to be
-// on its way.
-func (s *Stream) guesses() bool {
-	if s.guessing >= repeating || s.identity.Holds || s.identity.Resend == Once || len(s.queue) > 0 {
-		return false
+// on its way. No guess is added while a rank is asked for, so a lift's question holds for all of them.
+//
+// A busy stream that has stalled may have been rolled back. The check of a rank asks about that too, while the message
+// can still move.
+func (s *Stream) guessMark(now time.Time) uint64 {
+	k := s.courier
+	stalled := k != nil && (k.failures > 0 || !k.began.IsZero() && now.Sub(k.began) >= answerTime)
+	switch {
+	case s.guessing >= repeating || s.identity.Holds || s.identity.Resend == Once || s.unranked:
+		return 0
+	case len(s.queue) > 0 && (!stalled || s.delivered.Number == 0):
+		return mail.FollowerMark
+	case len(s.queue) > 0:
+		return 0
+	case s.delivered.Number > 0 || s.base == 0 && !s.identity.history.awaited[s.name.Recipient]:
+		return mail.GuessMark
 	}
-	opens := s.delivered.Number == 0
-	return !s.unranked && (!opens || s.base == 0 && !s.identity.history.awaited[s.name.Recipient])
+	return 0
 }
 
-// leaveToVoters lets the messages go whose ranks the voters check. One that leaves days late is lifted first.
+// leaveToVoters lets the next messages go whose ranks the voters check. One that leaves days late is lifted first.
 func (s *Stream) leaveToVoters() {
-	if !s.isGuess(s.delivered.Number + 1) {
-		return
+	if s.checked <= s.delivered.Number && s.isGuess(s.delivered.Number+1) {
+		s.unranked = s.unranked || s.m.stale(s.queue[0].Message.Rank)
+		s.checked = s.delivered.Number + 1
 	}
-	if s.checked <= s.delivered.Number && s.m.stale(s.queue[0].Message.Rank) {
-		s.unranked = true
-	}
-	s.checked = max(s.checked, s.delivered.Number+1)
-	if s.guessing != unshown && s.guessing != headAsked {
-		return
-	}
-	reach := s.queue[0].Message.Rank + mail.GuessReach(s.m.network)
 	for _, q := range s.between(s.checked, s.Tail().Number) {
-		if q.Message.Rank > reach {
+		if !mail.VotersCheck(q.Message.Rank) {
 			return
 		}
 		s.checked = q.Position.Number
 	}
 }
 
-// noteShown follows the first call that has a guess.
-func (s *Stream) noteShown() {
-	if s.guessing == unshown || s.guessing == headAsked {
-		s.guessing = mayGuess
-		s.cover()
+// apartFromGuesses cuts a batch short where a refusal of its later guesses would keep the rest from their receipts.
+// The first goes alone if it has been refused.
+func apartFromGuesses(batch []queued, refused bool) []queued {
+	if len(batch) > 1 && refused {
+		return batch[:1]
 	}
+	for i := 1; i < len(batch); i++ {
+		if mail.IsGuess(batch[i].Message.Rank) && !mail.IsGuess(batch[i-1].Message.Rank) {
+			return batch[:i]
+		}
+	}
+	return batch
 }
 
 // awaitsHead reports whether a guess is kept back until a member has said that its stream has not been rolled back.

@@ -149,7 +149,7 @@ func invalidRun(problem string) error {
 }
 
 // openRun returns the letters of a run that come after a position, if their sender signed them and they lead to the run's attestation.
-// A letter that the attestation lifts has that rank.
+// The letters from the attestation's lift on have at least its rank.
 func openRun(n *chain.Network, recipient recipient, run *call.Run, position mail.Position) ([]Signed, error) {
 	a := &run.Attestation
 	letters, err := signedAfter(n, recipient, a.Stream, run, position)
@@ -157,7 +157,7 @@ func openRun(n *chain.Network, recipient recipient, run *call.Run, position mail
 		return nil, err
 	}
 	for i := range letters {
-		if m := &letters[i].Message; m.Number() == a.Lift.Number {
+		if m := &letters[i].Message; a.Lift.ReachedBy(&a.Stream, m.Number()) {
 			m.Rank = max(m.Rank, a.Lift.Rank)
 		}
 	}

@@ -6,13 +6,13 @@ import (
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A guess that is refused gets a lift (mail/lift.go). It may have been delivered as it stood, and later mail may
-// follow it already. So a lift that raises the rank takes two steps after rank.go has found that rank:
+// A guess that is refused is signed again, along with the guesses behind it (mail/lift.go). If rank.go finds no rank as
+// high, they are confirmed. Otherwise the first gets a lift. It may have been delivered as it stood, and later mail may
+// follow it already. So a lift takes two steps:
 //
 //  1. A quorum of the sender's section stores the rank. All mail that is sent from then on is ranked above it.
 //  2. A quorum of the recipient's section then lacks the message. So no mail has been sent after its receipt yet.
@@ -25,70 +25,65 @@ type lift struct {
 	scope    *scope
 	guess    mail.Position
 	covered  uint64 // the last message that was submitted before the section was asked
+	above    uint64 // the highest rank of the sender's other mail
 	least    uint64 // the rank to follow, if no other is as high
+	second   bool   // an earlier message has a lift, which a further one would displace
 	question *scope // to the destination
 	called   []*member
 }
 
 // startLift goes on once a quorum has given the highest rank of the sender's other mail.
 func (s *Stream) startLift(above, covered uint64) {
-	first := &s.queue[0]
-	l := &lift{Stream: s, scope: new(scope), guess: first.Position, covered: covered, least: first.Message.Rank}
+	rank := s.queue[0].Message.Rank
+	l := &lift{Stream: s, scope: new(scope), guess: s.queue[0].Position, covered: covered, above: above, least: rank}
 	s.ranking, s.trouble = l.scope, errUnlifted
-	if l.least == mail.Unranked || s.m.stale(l.least) {
+	if rank == mail.Unranked || s.m.stale(rank) {
 		l.least = s.m.leastRank()
 	}
 	if s.m.rollbacks > 0 || s.m.trust.awaitsHandIn() != nil {
-		above = max(above, s.identity.history.tick(s.m.now)) // mail that the section has lost may yet return
+		l.above = max(above, s.identity.history.tick(s.m.now)) // mail that the section has lost may yet return
 	}
-	if s.guessing == repeating && l.guess.Number > 1 {
-		l.askForEarlierLift(above)
-	} else {
-		l.follow(above)
+	switch {
+	case l.inOrder(rank):
+		l.sign(0)
+	case l.guess.Number == 1 || rank%mail.RankStep == mail.GuessMark || mail.IsLift(rank):
+		l.follow()
+	default: // this client may not have seen the receipt before it
+		l.askDestination(l.guess.Number-1, func(v *verified) {
+			l.second = v.answer.Attestation.Lift.Number > 0
+			l.follow()
+		})
 	}
 }
 
-// askForEarlierLift is for another client's message. If its stream has a lift, the message was no guess, and a further
-// lift would displace that one.
-func (l *lift) askForEarlierLift(above uint64) {
-	l.askDestination(l.guess.Number-1, func(v *verified) {
-		if v.answer.Attestation.Lift.Number == 0 {
-			l.follow(above)
-			return
-		}
+// inOrder reports whether a rank is a guess that needs no lift, whatever became of it.
+func (l *lift) inOrder(rank uint64) bool {
+	return mail.IsGuess(rank) && l.above+mail.RankMargin <= rank && !l.m.stale(rank)
+}
+
+// follow begins the two steps.
+//
+// A second lift is never made. A guess that a copy's lift has left out goes again as it is, and waits until its
+// recipient has read the sender's other mail. A repeat is sent after that lift, and so needs only a rank of its own.
+func (l *lift) follow() {
+	if l.second && l.guessing != repeating {
+		l.guessing = leftOut
 		l.end()
-		l.guessing, l.unranked = hasLifted, true
-		l.m.sender.changed(l.Stream)
-	})
-}
-
-func (l *lift) follow(above uint64) {
-	if above >= l.least {
-		l.announce(mail.LiftAbove(mail.Ceiling(above)))
-	} else {
-		l.keepRank()
+		return
 	}
+	l.announce(max(l.above, l.least))
 }
 
-// signIfAbsent signs a rank once the destination lacks the message.
-func (l *lift) signIfAbsent(rank uint64) {
-	l.askDestination(l.guess.Number, func(*verified) { l.sign(rank) })
+// signIfAbsent signs a lift above a rank once the destination lacks the message.
+func (l *lift) signIfAbsent(above uint64) {
+	l.askDestination(l.guess.Number, func(*verified) { l.sign(above) })
 }
 
-// keepRank ends a lift that follows no other mail. A guess that is merely signed again is in order, whatever became of it.
-func (l *lift) keepRank() {
-	rank := mail.LiftAbove(l.least)
-	if l.least == l.queue[0].Message.Rank {
-		l.sign(rank)
-	} else {
-		l.signIfAbsent(rank)
-	}
-}
-
-// announce has a quorum store a rank. Members without an outbox of the pair store nothing. If they are a quorum, the
+// announce has a quorum store the rank of a lift. Members without an outbox of the pair store nothing. If they are a quorum, the
 // rank to follow was a liar's.
-func (l *lift) announce(rank uint64) {
+func (l *lift) announce(above uint64) {
 	m := l.m
+	rank, _ := mail.LiftAbove(above)
 	question := call.Question{Box: mail.Outbox, Streams: []mail.Stream{l.name}, Floor: l.least - 1}
 	question.Announces = mail.Announce(m.network, l.identity.Secret, l.guess, rank)
 	var stored, lower quorum.Seats
@@ -106,10 +101,12 @@ func (l *lift) announce(rank uint64) {
 		}
 	}, func() {
 		l.identity.history.raise(rank)
-		if needless {
-			l.keepRank()
+		if !needless {
+			l.signIfAbsent(above)
+		} else if l.above = 0; l.inOrder(l.queue[0].Message.Rank) {
+			l.sign(0)
 		} else {
-			l.signIfAbsent(rank)
+			l.signIfAbsent(l.least)
 		}
 	}).ranks = l.Stream
 }
@@ -163,25 +160,48 @@ func (l *lift) takeAnswer(from *member, request *call.Receipt, answer call.Deliv
 			l.m.end(l.question)
 			then(v)
 		default:
-			l.end()
+			l.stop()
 			l.record(v)
 			l.m.sender.changed(l.Stream)
 		}
 	})
 }
 
-// sign gives the guess its lift, and lets it go.
-func (l *lift) sign(rank uint64) {
-	message := &l.queue[0].Message
-	message.SetRank(l.m.network, l.identity.Secret, rank)
-	l.m.save(l.identity, l.messageKey(message.Number()), wire.Encode(message))
-	l.identity.history.raise(rank)
-	l.guessing, l.checked = hasLifted, max(l.checked, l.covered)
+// sign confirms the guesses that are in order, gives the first of the others a lift above a rank, and raises the rest.
+// The first is saved last, since no later lift could make up for a guess that this one has left out.
+func (l *lift) sign(above uint64) {
+	l.leaveToVoters()
+	lift, raised := mail.LiftAbove(above)
+	if l.second {
+		lift-- // which is odd
+	}
+	for i := len(l.queue) - 1; i >= 0; i-- {
+		switch message := &l.queue[i].Message; {
+		case l.inOrder(message.Rank):
+			l.signAgain(message, mail.Confirmed(message.Rank))
+		case i == 0:
+			l.signAgain(message, lift)
+			l.identity.history.raise(lift)
+		case mail.VotersCheck(message.Rank) && message.Rank < raised:
+			l.signAgain(message, raised)
+		}
+	}
+	if l.guessing == repeating {
+		l.checked = max(l.checked, l.covered)
+	}
+	if above > 0 {
+		l.guessing = hasLifted
+	}
 	l.end()
+}
+
+// end lets the stream go on.
+func (l *lift) end() {
+	l.stop()
 	l.m.sender.changed(l.Stream)
 }
 
-func (l *lift) end() {
+func (l *lift) stop() {
 	l.m.end(l.scope)
 	l.ranking, l.trouble, l.refuser, l.unranked = nil, nil, nil, false
 }

@@ -70,8 +70,7 @@ func (r *reader) overtaken(letter *Signed) bool {
 		return false
 	}
 	const onItsWay = uint64(arrivalTime/time.Millisecond) * mail.RankStep
-	fromClock := rank%mail.GuessMark <= 1 // or it was asked for, and tells nothing of the time
-	return fromClock && top-rank > onItsWay || rank < mail.RankAt(r.m.trust.head().Refounded)
+	return mail.FromClock(rank) && top-rank > onItsWay || rank < mail.RankAt(r.m.trust.head().Refounded)
 }
 
 // ackRepeats acknowledges the letters of a stream and its siblings that were not yielded, once their twins are

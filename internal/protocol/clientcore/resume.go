@@ -26,7 +26,7 @@ var errNotResumed = errors.New("no quorum has granted the stream")
 type GiveUp struct{ Stream *Stream }
 
 func (in GiveUp) apply(m *Machine) {
-	if s := in.Stream; len(s.queue) == 0 && s.receipted().number > 0 && !s.abandoned && s.guessing != hasLifted {
+	if s := in.Stream; len(s.queue) == 0 && s.receipted().number > 0 && !s.abandoned && s.guessing < hasLifted {
 		m.save(s.identity, s.givenUpKey(), s.head())
 	}
 }

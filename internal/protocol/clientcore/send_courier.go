@@ -443,7 +443,7 @@ func (k *courier) nextBatch(r *route) []queued {
 			}
 		}
 	}
-	return k.between(r.offered, last)
+	return apartFromGuesses(k.between(r.offered, last), k.outranked && r.offered <= k.delivered.Number)
 }
 
 // save has a batch reach the disk, and then offers it.
@@ -466,7 +466,9 @@ func (k *courier) save(r *route, batch []queued) {
 // offer makes a call, which ends well only with a verified receipt.
 func (k *courier) offer(r *route, f *offer, messages []mail.Message) {
 	f.at, k.shown = k.m.now, max(k.shown, f.last)
-	k.noteShown()
+	if k.guessing < repeating {
+		k.guessing = mayGuess
+	}
 	r.offers, r.offered, r.latest = append(r.offers, f), f.last, f.at
 	if r.busy = false; k.failures == 0 {
 		k.began = f.at
@@ -578,6 +580,9 @@ func (k *courier) startOver() {
 func (k *courier) failed(r *route, err error) {
 	if k.heedOutranked(r.member, err) {
 		return
+	}
+	if errors.Is(err, mail.ErrOutranked) && (len(k.queue) > 1 || k.guessing == leftOut) {
+		err = fmt.Errorf("%w: %w", mail.ErrPending, err) // it may be about a later guess, which waits until it is the first
 	}
 	if errors.Is(err, mail.ErrGap) {
 		k.noteGap(r.member)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -172,7 +171,7 @@ func TestAClaimOfAbsenceIsNoQuestionAboutClosing(t *testing.T) {
 	}
 }
 
-// The source holds the guess's body when its lift comes. A sequel's claims carry no lift, so its body must.
+// The source holds the guess's body when its lift comes.
 func TestALiftReachesASequel(t *testing.T) {
 	t.Parallel()
 	w, slow := losingALetter(t)
@@ -192,42 +191,34 @@ func TestALiftReachesASequel(t *testing.T) {
 	}
 }
 
-// The liar has the guess's signature from a fellow at the source, and serves that with the sequel's attestation.
-func TestASequelsReaderTakesNoBareGuess(t *testing.T) {
+// The sim package has the test with a reader.
+func TestASequelsClaimsCarryTheLift(t *testing.T) {
 	t.Parallel()
 	w, slow := losingALetter(t)
 	fast, lost := w.writer(1), slow.at
 	ahead := w.guessed(&fast, time.Minute)
 	w.must("the faster clock's message", w.try(ahead))
-	guess := w.guessed(&slow, 0)
-	messages, _ := w.lifted(&slow, guess, ahead[0].Rank)
-	w.call(w.nodes[0], call.Send{Messages: messages})
+	messages, lift := w.lifted(&slow, w.guessed(&slow, 0), ahead[0].Rank)
+	id := w.call(w.nodes[0], call.Send{Messages: messages})
 	w.run(3 * time.Minute)
-	run := w.servedRun(w.nodes[seats], inSequel(slow, lost).stream)
-	bare := run.Messages[0]
-	bare.Rank, bare.Signature = guess[0].Rank, guess[0].Signature
-	position, err := bare.Check(w.Network)
-	passes := err == nil && position == run.Attestation.Position && run.Attestation.Lift.Rank < ahead[0].Rank
-	knownbug.Expect(t, "GU6", "before earlier mail", knownbug.If(passes, "the attestation puts it before earlier mail"))
-}
-
-// Two clones sign rivals. Only the liar sees the faster one's, and the lift that does not raise it.
-func TestTheLiftOfAClonesRivalMovesNoMail(t *testing.T) {
-	t.Parallel()
-	w := newNetwork(t, 1)
-	original, clone, next := w.writer(0), w.writer(0), w.writer(1)
-	rival, _ := mail.NewMessage(w.Network, clone.secret, clone.stream, clone.at, []byte("rival"))
-	rival.Rank, clone.at = mail.RankAt(w.now.Add(time.Minute))+mail.GuessMark, rival.Position(w.Network)
-	_, lift := w.lifted(&clone, []mail.Message{rival}, rival.Rank)
-	w.must("the true message", w.try(w.guessed(&original, 0)))
-	w.run(time.Second)
-	later := w.guessed(&next, 0)
-	w.must("the later message", w.try(later))
-	item := outboxItem(&original, nil, lift)
-	item.Box, item.Full = mail.Inbox, true
-	votes := w.votesAmong(w.nodes[seats:], item)
-	passes := votes > 0 && lift.Rank > later[0].Rank
-	knownbug.Expect(t, "GU7", "after later mail", knownbug.If(passes, "%d members sign that it is read after later mail", votes))
+	sequel := inSequel(slow, lost)
+	if run := w.servedRun(w.nodes[seats], sequel.stream); run.Attestation.Lift != lift {
+		t.Error("a reader is served no lift")
+	}
+	if events := w.events[id]; events[len(events)-1].(call.Delivered).Attestation.Lift != lift {
+		t.Error("the receipt says that the guess has stood")
+	}
+	for name, bare := range map[string]peer.Item{
+		"the sequel":      {Update: stream.Update{Box: mail.Inbox, Stream: sequel.stream}, Position: sequel.at, Full: true},
+		"the receipt":     {Update: stream.Update{Box: mail.Inbox, Stream: slow.stream}, Position: slow.at, Full: true},
+		"its certificate": {Update: stream.Update{Stream: sequel.stream}, Position: sequel.at, Provisional: true, ByDestination: true},
+	} {
+		lifted := bare
+		lifted.Lift = lift
+		if without, with := w.votesAmong(w.nodes[seats:], bare), w.votesAmong(w.nodes[seats:], lifted); without > 0 || with < seats-1 {
+			t.Errorf("%d members sign for %s without the lift, and %d with it", without, name, with)
+		}
+	}
 }
 
 // servedRun returns the first run of a stream that a member gives its recipient.
@@ -250,13 +241,13 @@ func (w *network) servedRun(member *node, name mail.Stream) call.Run {
 	return call.Run{}
 }
 
-// The sender of such a guess may have left it to vouch for mail that was submitted after the refounding.
+// Such a guess may have been sent after the refounding, by a slow clock.
 func TestVotersCheckAGuessFromJustBeforeARefounding(t *testing.T) {
 	t.Parallel()
 	w, _, slow, guess := outrankedGuess(t)
 	ledger, box := stream.Open(w.Network, w.nodes[0].store), w.box(w.nodes[0], mail.Outbox, slow)
 	for age, want := range map[time.Duration]bool{2 * w.Params.Skew: true, 2*w.Params.Skew + time.Second: false} {
-		if ledger.RefutesRun(box, guess, w.now.Add(age)) != want {
+		if ledger.Guesses.RefutesRun(box, guess, w.now.Add(age)) != want {
 			t.Errorf("a guess from %v before it is refuted: %v", age, !want)
 		}
 	}

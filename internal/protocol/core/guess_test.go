@@ -22,7 +22,8 @@ func (w *network) guessed(s *writer, off time.Duration) []mail.Message {
 // lifted returns a guess with a lift above a rank, and that lift.
 func (w *network) lifted(s *writer, guess []mail.Message, above uint64) ([]mail.Message, mail.Lift) {
 	m := guess[0]
-	m.SetRank(w.Network, s.secret, mail.LiftAbove(mail.Ceiling(above)))
+	rank, _ := mail.LiftAbove(above)
+	m.SetRank(w.Network, s.secret, rank)
 	return []mail.Message{m}, m.Lift(s.at)
 }
 
@@ -154,6 +155,101 @@ func TestGuess(t *testing.T) {
 		w.must("the later guess", w.try(w.guessed(&second, time.Second)))
 		if w.run(time.Minute); w.box(w.nodes[0], mail.Outbox, &first).Released != first.at {
 			t.Error("the outbox still holds it")
+		}
+	})
+}
+
+// following returns a writer's next message, with a guess that follows another.
+func (w *network) following(s *writer, off time.Duration) []mail.Message {
+	return w.ranked(s, mail.RankAt(w.now.Add(off))+mail.FollowerMark).Messages
+}
+
+// signedAgain returns a message with another rank.
+func (w *network) signedAgain(s *writer, message []mail.Message, rank uint64) []mail.Message {
+	m := message[0]
+	m.SetRank(w.Network, s.secret, rank)
+	return []mail.Message{m}
+}
+
+func TestFollower(t *testing.T) {
+	t.Parallel()
+	t.Run("IsCheckedByItself", func(t *testing.T) {
+		w := newNetwork(t, 1)
+		slow, fast, near := w.writer(0), w.writer(1), w.nodes[:seats]
+		first := w.guessed(&slow, 0)
+		certificate := w.attest(mail.Outbox, &slow)
+		w.votesAmong(near, outboxItem(&slow, first, mail.Lift{}))
+		w.votesAmong(near, outboxItem(&fast, w.guessed(&fast, time.Minute), mail.Lift{}))
+		low, high := slow, slow
+		item := outboxItem(&low, w.following(&low, time.Second), mail.Lift{})
+		item.Position, item.Clearance = low.at, certificate
+		if votes := w.votesAmong(near, item); votes > 0 {
+			t.Errorf("%d members vote for it on its predecessor's certificate", votes)
+		}
+		item = outboxItem(&high, nil, mail.Lift{})
+		if item.Clearance = certificate; w.votesAmong(near, item) < seats-1 {
+			t.Error("it holds up its predecessor")
+		}
+	})
+	t.Run("DoesNotVouchForItsPredecessor", func(t *testing.T) {
+		w, _, slow, guess := outrankedGuess(t)
+		run := append(guess, w.following(slow, 2*time.Minute)...)
+		if votes := w.votesAmong(w.nodes[:seats], outboxItem(slow, run, mail.Lift{})); votes > 0 {
+			t.Errorf("%d members vote for both", votes)
+		}
+	})
+	t.Run("PassesBehindALiftOnlyIfRaised", func(t *testing.T) {
+		w, ahead, slow, guess := outrankedGuess(t)
+		messages, lift := w.lifted(slow, guess, ahead)
+		follower := w.following(slow, 0)
+		if votes := w.votesAmong(w.nodes[:seats], outboxItem(slow, append(guess, follower...), lift)); votes > 0 {
+			t.Errorf("%d members vote for it as it was", votes)
+		}
+		_, raised := mail.LiftAbove(ahead) // only the leader is given these
+		w.must("the raised follower", w.try(append(messages, w.signedAgain(slow, follower, raised)...)))
+	})
+	t.Run("IsNotRaisedWithoutItsLift", func(t *testing.T) {
+		w := newNetwork(t, 1)
+		slow, fast := w.writer(0), w.writer(1)
+		w.must("the guess", w.try(w.guessed(&slow, 0)))
+		ahead := w.guessed(&fast, time.Minute)
+		w.must("the faster clock's message", w.try(ahead))
+		_, raised := mail.LiftAbove(ahead[0].Rank)
+		follower := w.signedAgain(&slow, w.following(&slow, 0), raised)
+		if votes := w.votesAmong(w.nodes[:seats], outboxItem(&slow, follower, mail.Lift{})); votes > 0 {
+			t.Errorf("%d members vote for it", votes)
+		}
+	})
+	t.Run("DoesNotKeepEarlierMailFromItsReceipt", func(t *testing.T) {
+		w, ahead, slow, first := outrankedGuess(t)
+		first = w.signedAgain(slow, first, ahead+5)
+		if err := w.try(append(first, w.following(slow, 0)...)); !errors.Is(err, mail.ErrOutranked) {
+			t.Errorf("both together get %v", err)
+		}
+		w.must("the first alone", w.try(first))
+	})
+	t.Run("IsConfirmedWithoutALift", func(t *testing.T) {
+		w, _, slow, guess := outrankedGuess(t)
+		follower := w.following(slow, 0)
+		w.votesAmong(w.nodes[:seats], outboxItem(slow, append(guess, follower...), mail.Lift{}))
+		confirmed := w.signedAgain(slow, guess, mail.Confirmed(guess[0].Rank))
+		w.must("both", w.try(append(confirmed, w.signedAgain(slow, follower, mail.Confirmed(follower[0].Rank))...)))
+		if lift := w.askReceipt(slow, 1).Lift; lift.Number > 0 {
+			t.Errorf("the receipt has %+v", lift)
+		}
+	})
+	t.Run("LeavesAnAbandonedOutboxWithAllTheOthers", func(t *testing.T) {
+		w, erin, sender := newNetwork(t, 1), application("erin", 3), application("sender", 0)
+		fast, slow := w.from(sender, erin, "a"), w.from(sender, erin, "b")
+		w.must("the earlier message", w.try(w.guessed(fast, time.Minute)))
+		run := w.guessed(slow, 0)
+		for range 50 {
+			run = append(run, w.following(slow, 0)...)
+		}
+		w.votesAmong(w.nodes[:seats], outboxItem(slow, run, mail.Lift{}))
+		w.acknowledge(erin, fast)
+		if w.run(2 * time.Minute); w.box(w.nodes[0], mail.Outbox, slow).Released != slow.at {
+			t.Error("the outbox still holds some")
 		}
 	})
 }

@@ -42,7 +42,9 @@ func (ad *admission) enqueue(s *send) {
 	d := s.delivery
 	ad.Env.Stop(&s.timer)
 	ad.newcomers, ad.limits.mayAdmit = append(ad.newcomers, s), true
-	if entry := ad.Ledger.Get(mail.Outbox, d.stream); s.last <= entry.Head.Number && max(d.asked, entry.Released.Number) == entry.Head.Number {
+	entry := ad.Ledger.Get(mail.Outbox, d.stream)
+	carried := s.last <= entry.Head.Number && max(d.asked, entry.Released.Number) == entry.Head.Number
+	if carried && !slices.ContainsFunc(s.messages, func(m mail.Message) bool { return ad.Ledger.Guesses.SignedAgain(entry, &m) }) {
 		ad.calls.move(s, taken)
 		ad.coordinator.carry(d, 0)
 		return

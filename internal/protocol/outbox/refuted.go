@@ -12,22 +12,26 @@ import (
 // if the guess was delivered before it was outranked. Otherwise it says when its recipient has read all the sender's
 // other mail, after which the guess can be out of order with nothing.
 
-// clearance returns a certificate that a delivery has for its guess, or nil.
-func (v *view) clearance(d *pendingDelivery) *mail.Attestation {
+// clearance returns the certificate that a delivery has for the most of its guesses, and how far that goes, or nil.
+func (v *view) clearance(d *pendingDelivery) (best *mail.Attestation, cleared uint64) {
 	entry := v.Ledger.Get(mail.Outbox, d.stream)
 	for _, a := range []*mail.Attestation{d.certificate, d.shared} {
-		if v.Ledger.Clears(entry, a) {
-			return a
+		if number := v.Ledger.Guesses.Cleared(entry, a, entry.Head); number > cleared {
+			best, cleared = a, number
 		}
 	}
-	return nil
+	return best, cleared
 }
 
-// refuted returns the number of a delivery's guess that this node could not have certified, or 0.
+// refuted returns the number of a delivery's first guess that this node could not have certified, or 0.
 func (v *view) refuted(d *pendingDelivery) uint64 {
-	guess := v.Ledger.Refuted(v.Ledger.Get(mail.Outbox, d.stream), v.Atlas.Own().Refounded)
-	if a := v.clearance(d); guess > 0 && a != nil && v.Atlas.Attested(a) == nil {
+	entry, refounded := v.Ledger.Get(mail.Outbox, d.stream), v.Atlas.Own().Refounded
+	guess := v.Ledger.Guesses.Refuted(entry, refounded)
+	if guess == 0 {
 		return 0
+	}
+	if a, cleared := v.clearance(d); a != nil && v.Atlas.Attested(a) == nil {
+		return v.Ledger.Guesses.RefutedAfter(entry, cleared, refounded)
 	}
 	return guess
 }
@@ -42,26 +46,35 @@ func (v *view) beforeRefuted(d *pendingDelivery) mail.Position {
 	return position
 }
 
-// refutedFirst returns the first message that an outbox holds, and reports whether that is a refuted guess.
-func (v *view) refutedFirst(d *pendingDelivery) (guess mail.Position, refuted bool) {
-	entry := v.Ledger.Get(mail.Outbox, d.stream)
-	if v.refuted(d) != entry.Released.Number+1 {
-		return guess, false
+// refutedFirst returns the number of the first message that an outbox holds, and reports whether that is a refuted guess.
+func (v *view) refutedFirst(d *pendingDelivery) (guess uint64, refuted bool) {
+	guess = v.Ledger.Get(mail.Outbox, d.stream).Released.Number + 1
+	return guess, v.refuted(d) == guess
+}
+
+// refuseRefuted refuses the sends that reach a refuted guess. It returns how far the outbox can be certified, and
+// reports whether any of that lacks a receipt, or any send still waits.
+func (c *coordinator) refuseRefuted(d *pendingDelivery) (last mail.Position, useful bool) {
+	entry, last := c.Ledger.Get(mail.Outbox, d.stream), c.beforeRefuted(d)
+	if last == entry.Head {
+		return last, true
 	}
-	return v.Ledger.Position(entry, entry.Released.Number+1)
+	c.calls.refuseAll(d, mail.ErrOutranked, func(s *send) bool { return s.state == taken && s.last > last.Number })
+	return last, last.Number > entry.Released.Number || last.Number > 0 && len(d.sends) > 0
 }
 
 // seekRefuted asks the destination about an outbox that begins with a refuted guess, and reports whether it does.
 func (t *turns) seekRefuted(d *pendingDelivery) bool {
-	_, refuted := t.refutedFirst(d)
+	guess, refuted := t.refutedFirst(d)
 	if _, lately := t.sought[d.stream]; refuted && !lately && t.sought.add(t.Env, d.stream) {
-		drained, _ := t.Ledger.Drained(t.Ledger.Get(mail.Outbox, d.stream))
+		entry := t.Ledger.Get(mail.Outbox, d.stream)
+		drained, _ := t.Ledger.Guesses.Drained(entry, guess, entry.Head)
 		t.AskAgain(d.stream.Recipient, d.stream, drained)
 	}
 	return refuted
 }
 
-// Drained takes the destination's claim at a DrainedPosition, and has the guess certified on that.
+// Drained takes the destination's claim at a DrainedPosition, and has the guesses certified on that.
 func (r *Receipts) Drained(from quorum.PublicKey, claim *mail.Attestation) {
 	if _, asked := r.turns.sought[claim.Stream]; !asked {
 		return
@@ -72,11 +85,12 @@ func (r *Receipts) Drained(from quorum.PublicKey, claim *mail.Attestation) {
 			return
 		}
 		guess, refuted := r.refutedFirst(d)
-		if !refuted || !r.Ledger.Clears(r.Ledger.Get(mail.Outbox, d.stream), claim) {
+		entry := r.Ledger.Get(mail.Outbox, d.stream)
+		if !refuted || r.Ledger.Guesses.Cleared(entry, claim, entry.Head) == 0 {
 			return
 		}
 		request := &round.Request{
-			Stream: d.stream, After: guess.Number - 1, Position: guess, Clearance: claim, Everyone: true, Takeover: true,
+			Stream: d.stream, After: guess - 1, Position: entry.Head, Clearance: claim, Everyone: true, Takeover: true,
 		}
 		r.coordinator.certify(d, request, func(at *attempt) { r.coordinator.dispatcher.dispatch(at, nil) })
 	})

@@ -24,26 +24,33 @@ func (r *Rounds) lacks(key chain.Trusted, item *peer.Item) bool {
 	return item.Claim() == plain && key.Prefix.Contains(item.Stream.Recipient) && reached < number
 }
 
-// outranks returns why this node would not sign an outbox's item until its sender has ranked a message anew, if so.
-func (r *Rounds) outranks(e *stream.Entry, item *peer.Item) (peer.Ground, bool) {
+// outranks objects if this node would not sign an outbox's item until its sender has ranked a message anew.
+// The objection's Head is the message before that one.
+func (r *Rounds) outranks(e *stream.Entry, item *peer.Item) (o peer.Objection, objects bool) {
+	o.Ground = peer.Outranked
 	if r.ledger.Overtakes(e) {
-		return peer.Outranked, true
+		return o, true
 	}
-	number := r.ledger.Refuted(e, r.atlas.Own().Refounded)
-	if number == 0 || number > item.Position.Number {
-		return 0, false
+	refutes := func(cleared uint64) bool {
+		number := r.ledger.Guesses.RefutedAfter(e, cleared, r.atlas.Own().Refounded)
+		o.Head = max(number, 1) - 1
+		return number > 0 && number <= item.Position.Number
 	}
-	if !r.ledger.Clears(e, item.Clearance) {
-		return peer.Outranked, true
+	if !refutes(0) {
+		return o, false
+	}
+	if refutes(r.ledger.Guesses.Cleared(e, item.Clearance, item.Position)) {
+		return o, true
 	}
 	if r.unprovedOf(item) == item.Clearance {
-		return peer.Unproved, true
+		o.Ground = peer.Unproved
+		return o, true
 	}
 	verdict := r.atlas.Attested(item.Clearance)
 	if verdict != nil {
 		r.env.Reject("clearance", verdict)
 	}
-	return peer.Outranked, verdict != nil
+	return o, verdict != nil
 }
 
 // absentItem is itemFor for such a claim.

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -12,12 +13,15 @@ import (
 // none, since its source may have forgotten its hash. That is believed on its sender's signature.
 func (r *Rounds) considerOwn(key chain.Trusted, item *peer.Item) (o peer.Objection, objects bool) {
 	o.Ground = peer.Unfit
-	plain := mail.Claim{Stream: item.Stream, Position: item.Position, Provisional: true}
+	plain := mail.Claim{Stream: item.Stream, Position: item.Position, Provisional: true, Lift: item.Lift}
 	if item.Claim() != plain || item.Position.Number == 0 || !key.Prefix.Contains(item.Stream.Recipient) {
 		return o, true
 	}
 	e := r.ledger.Get(mail.Inbox, item.Stream)
 	if !e.Open() && !r.mayOpen(key, item) {
+		return o, true
+	}
+	if !item.Lift.Covers(ownLift(r.ledger, e, item)) || !r.ledger.Signatures.LiftSigned(e, item.Lift) {
 		return o, true
 	}
 	held := item.Position.Number <= e.Witnessed().Number && r.ledger.Holds(e, item.Position)
@@ -33,6 +37,15 @@ func (r *Rounds) considerOwn(key chain.Trusted, item *peer.Item) (o peer.Objecti
 		o.Ground = peer.Unproved
 	}
 	return o, verdict != nil || item.Stream.OwnPosition(a.Position) != item.Position
+}
+
+// ownLift returns the lift that such a certificate must have: the inboxes', or that of the source's certificate.
+func ownLift(ledger *stream.Ledger, e *stream.Entry, item *peer.Item) mail.Lift {
+	lift := ledger.Carried(e, item.Position.Number)
+	if a := item.Attestation; a != nil {
+		lift = lift.Join(a.Lift.UpTo(&item.Stream, item.Position.Number))
+	}
+	return lift
 }
 
 // mayOpen reports whether an item's sequel may begin. The item's certificate shows that it has begun already, or is the
@@ -63,6 +76,7 @@ func isOutboxOf(a *mail.Attestation, name mail.Stream) bool {
 func (r *Rounds) ownItem(request *Request) (item peer.Item, err error) {
 	item.Stream, item.Position, item.Provisional, item.ByDestination = request.Stream, request.Position, true, true
 	item.Attestation, item.Certificate = request.Evidence, request.Opening
+	item.Lift = ownLift(r.ledger, r.ledger.Get(mail.Inbox, item.Stream), &item)
 	if _, objects := r.considerOwn(r.atlas.Own().Trusted, &item); objects {
 		return item, mail.ErrUnavailable
 	}

@@ -36,7 +36,7 @@ func (l *Ledger) Apply(u *Update, attested mail.Position) (*Entry, error) {
 			e.Attestation = u.Attestation
 		}
 	}
-	if e.Summary == before.Summary {
+	if e.Summary == before.Summary && e.guesses == before.guesses {
 		return before, err
 	}
 	e.Ends = 0
@@ -88,7 +88,7 @@ func (l *Ledger) applyOutbox(slot Slot, e *Entry, u *Update, receipted mail.Posi
 			if held, ok := l.Bodies.position(e, m.Number()); ok && held != m.Position(l.net) {
 				return mail.ErrConflict
 			}
-			if err := l.liftHeld(slot, e, m); err != nil {
+			if err := l.Guesses.takeAgain(slot, e, m); err != nil {
 				return err
 			}
 			continue
@@ -117,21 +117,6 @@ func (e *Entry) noteRank(m *mail.Message, position mail.Position) {
 	if e.noteGuess(m); mail.IsLift(m.Rank) {
 		e.takeLift(m.Lift(position))
 	}
-}
-
-// liftHeld takes the lift of a message that an outbox has already, if it comes with a new one. The body is
-// replaced too, so that the lift also reaches a sequel, whose claims carry none.
-func (l *Ledger) liftHeld(slot Slot, e *Entry, m *mail.Message) error {
-	known := e.Lift.Number > m.Number() || e.Lift.Number == m.Number() && e.Lift.Rank >= m.Rank
-	if !mail.IsLift(m.Rank) || known || m.Number() <= e.Released.Number {
-		return nil
-	}
-	position, err := l.Signatures.Check(m)
-	if err == nil {
-		l.Bodies.put(slot, position, m)
-		e.noteRank(m, position)
-	}
-	return err
 }
 
 // applyInbox reads backwards from the attested position, so each body is known

@@ -59,9 +59,7 @@ func (l *Ledger) Network() *chain.Network { return l.net }
 
 // prune forgets the devices' acknowledgements of mail that a box holds no longer.
 func (e *Entry) prune() {
-	if !e.holdsNumber(e.guess.number) {
-		e.guess = guess{}
-	}
+	e.pruneGuesses()
 	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part mail.Ack) bool {
 		return !e.holdsNumber(part.Position.Number)
 	})

@@ -146,7 +146,7 @@ type Entry struct {
 	trimmed uint64 // no hash is left of the messages up to this number
 
 	receipted uint64 // as Receipted was before the last change, or the number of a receipt that it brought
-	guess     guess
+	guesses   guessSpan
 }
 
 // Code implements the canonical encoding. The summary comes first, with its

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,25 +13,57 @@ import (
 //
 // The invariant: a box that has a mark on the word of an attestation also has that attestation's lift.
 
-// guess is the last message of an outbox whose rank is for the voters to check. It follows from the bodies, so it is
+// guessSpan sums up the messages of an outbox whose ranks are for the voters to check. It follows from the bodies, so it is
 // no part of a record.
-type guess struct{ number, rank uint64 }
+type guessSpan struct {
+	first  uint64 // the latest that its sender has signed after receipts for all before it, which thus need no check
+	last   uint64
+	lowest uint64 // is at most the rank of any guess between the two, and 0 if one of them counts on a lift
+}
 
+// noteGuess takes the messages in any order.
 func (e *Entry) noteGuess(m *mail.Message) {
-	if e.Box == mail.Outbox && mail.VotersCheck(m.Rank) && m.Number() >= e.guess.number {
-		e.guess = guess{m.Number(), m.Rank}
+	if e.Box != mail.Outbox || !mail.VotersCheck(m.Rank) {
+		return
+	}
+	g, number, rank := &e.guesses, m.Number(), m.Rank
+	opens := rank%mail.RankStep == mail.GuessMark || mail.IsLift(rank)
+	if !mail.IsGuess(rank) {
+		rank = 0
+	}
+	if opens {
+		g.first = max(g.first, number)
+	}
+	if number > g.last && (opens || g.last <= e.Released.Number) {
+		g.lowest = rank
+	}
+	g.last, g.lowest = max(g.last, number), min(g.lowest, rank)
+}
+
+// pruneGuesses forgets those that the outbox holds no longer.
+func (e *Entry) pruneGuesses() {
+	g := &e.guesses
+	if g.last = min(g.last, e.Head.Number); g.last <= e.Released.Number || g.last < g.first {
+		*g = guessSpan{}
 	}
 }
 
 // codeOutboxEnd ends an outbox's entry with the fields that most lack.
 func (e *Entry) codeOutboxEnd(c *wire.Coder) {
-	guessing := e.guess.number > e.Released.Number
-	if c.Reading() && c.Remaining() > 0 || !c.Reading() && (e.Doubt != Sure || guessing) {
+	g := &e.guesses
+	guessing := g.last > e.Released.Number
+	follows := func(needed bool) bool { return c.Reading() && c.Remaining() > 0 || !c.Reading() && needed }
+	if follows(e.Doubt != Sure || guessing) {
 		c.Uint(&e.receipted)
 	}
-	if c.Reading() && c.Remaining() > 0 || !c.Reading() && guessing {
-		c.Uint(&e.guess.number)
-		c.Uint(&e.guess.rank)
+	if follows(guessing) {
+		c.Uint(&g.first)
+		c.Uint(&g.lowest)
+	}
+	if follows(guessing && g.last != g.first) {
+		c.Uint(&g.last)
+	} else if c.Reading() {
+		g.last = g.first
 	}
 }
 
@@ -41,7 +74,7 @@ func (s *Signatures) LiftSigned(e *Entry, lift mail.Lift) bool {
 
 // takeLift joins a lift that has been checked, if the box reaches it.
 func (s *Summary) takeLift(lift mail.Lift) {
-	if lift.Number == 0 || lift.Number > s.Head.Number {
+	if lift.Number == 0 || !lift.ReachedBy(&s.Stream, s.Head.Number) {
 		return
 	}
 	if s.Lift = s.Lift.Join(lift); s.Box == mail.Outbox {
@@ -51,7 +84,7 @@ func (s *Summary) takeLift(lift mail.Lift) {
 
 // TakeLift gives a box a lift that has been checked, and returns the box as it then is.
 func (l *Ledger) TakeLift(before *Entry, lift mail.Lift) *Entry {
-	if before.Lift.Covers(lift) || lift.Number > before.Head.Number {
+	if before.Lift.Covers(lift) || !lift.ReachedBy(&before.Stream, before.Head.Number) {
 		return before
 	}
 	e := l.Versions.edit(before)
@@ -60,88 +93,144 @@ func (l *Ledger) TakeLift(before *Entry, lift mail.Lift) *Entry {
 	return e
 }
 
-// Refuted returns the number of a guess that an outbox holds and that no voter should sign for, or 0.
-//
-// A guess stands if all in its reach is from before the section was refounded, by any honest clock. The section may have
-// certified it then, and its sender has gone on since. Readers mark such mail as late.
-func (l *Ledger) Refuted(e *Entry, refounded time.Time) uint64 {
-	if l.refutes(e, e.guess, refounded) {
-		return e.guess.number
+// Carried returns the lift that a claim for a box up to a number must have. A stream's inboxes share theirs.
+func (l *Ledger) Carried(e *Entry, number uint64) mail.Lift {
+	lift := e.Lift
+	if e.Box == mail.Inbox && len(l.Sequels.bases[e.Stream.Original()]) > 0 {
+		for _, inbox := range l.Sequels.inboxes(e.Stream) {
+			lift = lift.Join(inbox.Lift)
+		}
+	}
+	return lift.UpTo(&e.Stream, number)
+}
+
+// Guesses judges the guesses in a ledger's outboxes.
+type Guesses struct{ ledger *Ledger }
+
+// Refuted returns the number of the first guess that an outbox holds and that no voter should sign for, or 0.
+func (gs Guesses) Refuted(e *Entry, refounded time.Time) uint64 {
+	return gs.RefutedAfter(e, 0, refounded)
+}
+
+// RefutedAfter is Refuted for the guesses after a number.
+func (gs Guesses) RefutedAfter(e *Entry, cleared uint64, refounded time.Time) uint64 {
+	g := e.guesses
+	from := max(cleared+1, e.Certain().Number+1, g.first)
+	if from > g.last {
+		return 0
+	}
+	least := gs.highestBeside(e) + mail.RankMargin
+	if mail.IsGuess(g.lowest) && g.lowest >= least {
+		return 0
+	}
+	for number := from; number <= g.last; number++ {
+		m, hash, _ := gs.ledger.Bodies.get(e.Slot(), number)
+		lifted := e.Lift.Number == number && e.Lift.Hash == hash
+		switch {
+		case !mail.VotersCheck(m.Rank), gs.predates(m.Rank, refounded), lifted:
+		case mail.IsRaised(m.Rank) && e.Lift.Number < number && e.Lift.Rank > m.Rank:
+		case mail.IsGuess(m.Rank) && m.Rank >= least:
+			return 0 // later guesses are no lower
+		default:
+			return number // also a body without the lift that it counts on, since a liar could serve its guess
+		}
 	}
 	return 0
 }
 
-// AwaitedGuess returns the number of an outbox's guess that voters have yet to be sure of, or 0.
-func (e *Entry) AwaitedGuess() uint64 {
-	if e.guess.number > e.Certain().Number {
-		return e.guess.number
-	}
-	return 0
+// predates reports whether a rank is from well before the section was refounded, by any honest clock. Such a guess
+// stands: the section may have certified it then, and its sender has gone on since. Readers mark such mail as late.
+func (gs Guesses) predates(rank uint64, refounded time.Time) bool {
+	return rank < mail.RankAt(refounded.Add(-2*gs.ledger.net.Params.Skew))
 }
 
-// Drained returns the position of the claim that would clear an outbox's guess. There is none for a stream's first
-// message while mail of another stream may be accepted and has no receipt.
+// Drained returns the position of the claim that would clear an outbox's guesses from a number up to a position. There
+// is none for a stream's first message while mail of another stream may be accepted and has no receipt.
 //
 // The sum leaves out the closed streams, of which the destination knows nothing, and other abandoned guesses, which
 // would wait for each other.
-func (l *Ledger) Drained(e *Entry) (position mail.Position, settled bool) {
-	guess, _ := l.Position(e, e.AwaitedGuess())
-	position = mail.DrainedPosition(guess, l.Past(&e.Stream).Sum^e.share())
-	if guess.Number > 1 {
+func (gs Guesses) Drained(e *Entry, guess uint64, last mail.Position) (position mail.Position, settled bool) {
+	position = mail.DrainedPosition(mail.Position{Number: guess, Hash: last.Hash}, gs.ledger.Past(&e.Stream).Sum^e.share())
+	if guess > 1 {
 		return position, true
 	}
-	pending := l.Totals.Pending(&e.Stream)
-	certified := func(nonce [8]byte) bool { return l.Sibling(&e.Stream, nonce).Certified.Number > 0 }
+	pending := gs.ledger.Totals.Pending(&e.Stream)
+	certified := func(nonce [8]byte) bool { return gs.ledger.Sibling(&e.Stream, nonce).Certified.Number > 0 }
 	return position, len(pending) <= maxAbandoned && !slices.ContainsFunc(pending, certified)
 }
 
 // maxAbandoned bounds the outboxes that Drained looks up.
 const maxAbandoned = 256
 
-// Clears reports whether an attestation, if it is genuine, shows that an outbox's guess is in order as it stands.
-// Either a quorum has certified the guess without a lift, or the recipient has read all the sender's other mail.
-func (l *Ledger) Clears(e *Entry, a *mail.Attestation) bool {
-	number := e.AwaitedGuess()
-	if a == nil || number == 0 || a.Stream != e.Stream {
-		return false
+// Cleared returns how far an attestation, if it is genuine, shows that an outbox's guesses are in order, or 0. Either a
+// quorum has certified them, with no lift that the outbox lacks. Or the recipient has read all the sender's other mail
+// since the last position was signed.
+func (gs Guesses) Cleared(e *Entry, a *mail.Attestation, last mail.Position) uint64 {
+	if a == nil || a.Stream != e.Stream || e.guesses.last <= e.Certain().Number {
+		return 0
 	}
-	if a.Box == mail.Inbox {
-		drained, settled := l.Drained(e)
-		return settled && a.Position == drained
+	if a.Box == mail.Outbox {
+		if a.Position.Number <= e.Certain().Number || a.Provisional || !e.Lift.Covers(a.Lift) || !gs.ledger.Holds(e, a.Position) {
+			return 0
+		}
+		return a.Position.Number
 	}
-	return a.Position.Number >= number && a.Lift.Number != number && !a.Provisional && l.Holds(e, a.Position)
+	guess, _ := a.Position.Absent()
+	drained, settled := gs.Drained(e, guess, last)
+	skipsFirst := guess > 1 && gs.Refuted(e, time.Time{}) == 1
+	if !settled || a.Position != drained || skipsFirst {
+		return 0
+	}
+	return last.Number
 }
 
-// RefutesRun reports whether a client's run brings a guess that would be Refuted. One that the outbox holds already may
-// have a certificate at its coordinator.
-func (l *Ledger) RefutesRun(e *Entry, run []mail.Message, refounded time.Time) bool {
-	first := &run[0] // a guess follows a receipt, and so begins its call
+// RefutesRun reports whether a client's run begins with a guess that would be Refuted. One that the outbox holds already
+// may have a certificate at its coordinator.
+func (gs Guesses) RefutesRun(e *Entry, run []mail.Message, refounded time.Time) bool {
+	first := &run[0]
 	fresh := mail.IsGuess(first.Rank) && first.Number() > e.Head.Number
-	return fresh && l.refutes(e, guess{first.Number(), first.Rank}, refounded)
+	return fresh && !gs.predates(first.Rank, refounded) && gs.highestBeside(e)+mail.RankMargin > first.Rank
 }
 
-func (l *Ledger) refutes(e *Entry, g guess, refounded time.Time) bool {
+// SignedAgain reports whether a message that an outbox holds already comes with a rank that the outbox needs: a newer
+// lift, or any higher one for a message that is the voters' to check.
+func (gs Guesses) SignedAgain(e *Entry, m *mail.Message) bool {
 	switch {
-	case g.number <= e.Certain().Number || g.rank+mail.GuessReach(l.net) < mail.RankAt(refounded.Add(-l.net.Params.Skew)):
+	case m.Number() <= e.Released.Number || mail.IsGuess(m.Rank) || m.Rank == mail.Unranked:
 		return false
-	case e.Lift.Number == g.number && l.Holds(e, e.Lift.Position()):
+	case mail.IsLift(m.Rank):
+		return cmp.Or(cmp.Compare(m.Number(), e.Lift.Number), cmp.Compare(m.Rank, e.Lift.Rank)) > 0
+	case m.Number() > e.guesses.last:
 		return false
 	}
-	// A lift's body without the lift would let a liar serve the guess.
-	return mail.IsLift(g.rank) || l.highestBeside(e)+mail.RankMargin > g.rank
+	held, _, _ := gs.ledger.Bodies.get(e.Slot(), m.Number())
+	return m.Rank > held.Rank && mail.VotersCheck(held.Rank)
+}
+
+// takeAgain replaces the body of a message that is SignedAgain.
+func (gs Guesses) takeAgain(slot Slot, e *Entry, m *mail.Message) error {
+	if !gs.SignedAgain(e, m) {
+		return nil
+	}
+	position, err := gs.ledger.Signatures.Check(m)
+	if err == nil {
+		gs.ledger.Bodies.put(slot, position, m)
+		e.noteRank(m, position)
+	}
+	return err
 }
 
 // highestBeside returns a rank that none of the sender's other streams to the recipient exceeds, forgotten ones included.
-func (l *Ledger) highestBeside(e *Entry) uint64 {
-	pending := l.Totals.Pending(&e.Stream)
+func (gs Guesses) highestBeside(e *Entry) uint64 {
+	pending := gs.ledger.Totals.Pending(&e.Stream)
 	if len(pending) > maxCompared {
-		return l.Totals.Top(e.Stream.Sender).Rank
+		return gs.ledger.Totals.Top(e.Stream.Sender).Rank
 	}
-	past := l.Past(&e.Stream)
-	highest := max(past.beside(e.Stream.Nonce), l.Closure.highestForgotten())
+	past := gs.ledger.Past(&e.Stream)
+	highest := max(past.beside(e.Stream.Nonce), gs.ledger.Closure.highestForgotten())
 	for _, nonce := range pending {
 		if nonce != e.Stream.Nonce {
-			highest = max(highest, l.Sibling(&e.Stream, nonce).Top.Rank)
+			highest = max(highest, gs.ledger.Sibling(&e.Stream, nonce).Top.Rank)
 		}
 	}
 	return highest

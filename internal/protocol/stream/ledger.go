@@ -33,6 +33,7 @@ type Ledger struct {
 	Signatures Signatures
 	Sequels    Sequels
 	Retained   Retained
+	Guesses    Guesses
 
 	unverified map[Slot]mail.Box
 	trimAt     []byte // the key at which Trim goes on
@@ -50,7 +51,7 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 	}
 	l.Versions.open(store, &l.entries, &l.Bodies)
 	l.Closure, l.Bodies = openClosure(n, store, l.Versions.Trees()), openBodies(store)
-	l.Retained = openRetained(store)
+	l.Retained, l.Guesses = openRetained(store), Guesses{l}
 	l.Records = Records{store, &l.entries, &l.Bodies}
 	l.Signatures = Signatures{net: n, entries: &l.entries}
 	l.Sequels = Sequels{&l.entries, &l.Bodies, map[mail.Stream][]mail.Position{}}

@@ -139,7 +139,7 @@ func (d *Decoder) Attestation() Attestation {
 	a.Kept = flags%2 == 1 && !a.Inbox // or else full
 	if flags >= liftFollows {
 		number, rank := d.uint(a.Position.Number), d.uint(Unlimited)
-		d.need(number > 0 && rank%2 == 0 && rank%512 != 0, "lift")
+		d.need(number > 0 && rank%2 == 0 && rank%256 != 0, "lift")
 		d.Hash()
 		d.take(64)
 		d.Hash()
