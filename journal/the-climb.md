@@ -23,3 +23,7 @@ The simulator has passed builds that failed on real machines, and one machine ca
 - **The healing grows.** In its 10 s, routed questions and their answers were 39,000 of 105,000 frames a second, and there were 12,400 ends of handshakes a second, against 500 when quiet.
 - **The quiet p99 is set by messages that poll.** They were 17 of the 26 slowest that were followed.
 - **Half of a machine's load is not the nodes'.** They take 20% of the cores, the tunnels 15% and the hypervisor 7%.
+
+## The stale crowd, on one large machine
+
+**Question.** Do 1,200 nodes and 100,000 clients, over half of both stale, carry 300 messages a second with a p99 of 1 s after the first 30 s? `stale-crowd.json` needs 32 idle cores and about 50 GB, and smaller runs cannot show whether the crowd fills them.

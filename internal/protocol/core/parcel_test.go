@@ -240,7 +240,7 @@ func TestAHotSectionsLeaderKeepsTheOffers(t *testing.T) {
 	}
 }
 
-// No votes come, so the leader's first four rounds stay open, and the other inboxes wait for theirs.
+// No votes come, so the leader's first six rounds stay open, and the other inboxes wait for theirs.
 func TestCertificatesAreShedWhileTooManyInboxesWaitForARound(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
@@ -249,7 +249,7 @@ func TestCertificatesAreShedWhileTooManyInboxesWaitForARound(t *testing.T) {
 		s := w.between(sender, recipient, i)
 		w.tell(leader, source, certified(source, uint64(i), peer.Parcel{Messages: s.write(1, 1)}, *w.attest(mail.Outbox, s))...)
 	}
-	if recorded := w.status(leader).Counters.Recorded; recorded != 4+2048 {
+	if recorded := w.status(leader).Counters.Recorded; recorded != 6+2048 {
 		t.Errorf("the leader has recorded %d", recorded)
 	}
 }

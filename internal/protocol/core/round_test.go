@@ -153,7 +153,7 @@ func TestProposalsForANearMemberShareAFrameAndHoldUpNoRound(t *testing.T) {
 	}
 }
 
-func TestWhileFourRoundsAreOpenAStreamsMessagesGatherIntoOneClaim(t *testing.T) {
+func TestWhileSixRoundsAreOpenAStreamsMessagesGatherIntoOneClaim(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	leader, s := w.nodes[0], w.writer(0)
@@ -162,12 +162,12 @@ func TestWhileFourRoundsAreOpenAStreamsMessagesGatherIntoOneClaim(t *testing.T) 
 		w.call(leader, call.Send{Messages: s.write(1, 1)})
 	}
 	w.run(0)
-	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 5 || len(last.Items) != 1 {
+	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 7 || len(last.Items) != 1 {
 		t.Errorf("20 calls took %d rounds, the last of %d claims", rounds(*proposals), len(last.Items))
 	}
 }
 
-func TestWhileFourRoundsAreOpenAnInboxsParcelsGatherIntoOneClaim(t *testing.T) {
+func TestWhileSixRoundsAreOpenAnInboxsParcelsGatherIntoOneClaim(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 1)
 	leader, source, s := w.nodes[seats], w.nodes[0].Key, w.writer(0)
@@ -176,7 +176,7 @@ func TestWhileFourRoundsAreOpenAnInboxsParcelsGatherIntoOneClaim(t *testing.T) {
 		w.tell(leader, source, certified(source, i, peer.Parcel{Messages: s.write(1, 1)}, *w.attest(mail.Outbox, &s))...)
 	}
 	w.run(0)
-	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 5 || len(last.Items) != 1 {
+	if last := (*proposals)[len(*proposals)-1]; rounds(*proposals) != 7 || len(last.Items) != 1 {
 		t.Errorf("20 parcels took %d rounds, the last of %d claims", rounds(*proposals), len(last.Items))
 	}
 }

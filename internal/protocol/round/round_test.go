@@ -32,17 +32,23 @@ func newSection(t *testing.T) *section {
 	return s
 }
 
-// certify has a member store a stream's first message and coordinate its round. It returns the attestation, or nil.
-func (s *section) certify(coordinator int, payload string) (attestation *mail.Attestation) {
+// store has a member store the first message to a recipient, and returns the request for its round.
+func (s *section) store(coordinator int, recipient byte, payload string) *round.Request {
 	sender := s.nodes[0].Env
-	between := mail.Stream{Sender: sender.Self.Key, Recipient: address.Address{1}}
+	between := mail.Stream{Sender: sender.Self.Key, Recipient: address.Address{recipient}}
 	message, position := mail.NewMessage(sender.Net, sender.Secret, between, mail.Position{}, []byte(payload))
 	update := &stream.Update{Stream: between, Messages: []mail.Message{message}}
 	if _, err := s.nodes[coordinator].Ledger.Apply(update, mail.Position{}); err != nil {
 		s.t.Fatal(err)
 	}
-	done := func(a *mail.Attestation, _ error) { attestation = a }
-	s.rounds[coordinator].Ask(&round.Request{Stream: between, Position: position, Done: done})
+	return &round.Request{Stream: between, Position: position}
+}
+
+// certify has a member store a stream's first message and coordinate its round. It returns the attestation, or nil.
+func (s *section) certify(coordinator int, payload string) (attestation *mail.Attestation) {
+	request := s.store(coordinator, 1, payload)
+	request.Done = func(a *mail.Attestation, _ error) { attestation = a }
+	s.rounds[coordinator].Ask(request)
 	for range 100 {
 		for i, from := range s.nodes {
 			s.rounds[i].Flush()
@@ -99,5 +105,25 @@ func TestNoTwoMessagesAreCertifiedForOneNumber(t *testing.T) {
 	}
 	if s.certify(6, "another") != nil {
 		t.Error("a member that missed the first has had a rival certified")
+	}
+}
+
+func TestAChanceBunchOfRequestsDoesNotWaitForARoundToEnd(t *testing.T) {
+	s := newSection(t)
+	for range 8 {
+		s.certify(0, "so that a round is known to take 100 ms or more")
+	}
+	coordinator, node := s.rounds[0], s.nodes[0]
+	var waits []time.Duration
+	for i := range byte(6) {
+		request, asked := s.store(0, 2+i, "one of a bunch"), node.Env.Now
+		coordinator.Ask(request)
+		for coordinator.Flush(); !request.Proposed() && node.Env.Now.Sub(asked) < time.Second; coordinator.Flush() {
+			node.Run(time.Millisecond) // and no vote comes
+		}
+		waits = append(waits, node.Env.Now.Sub(asked))
+	}
+	if slices.Max(waits[:4]) > 0 || waits[4] == 0 || waits[5] <= waits[4] || waits[5] > 50*time.Millisecond {
+		t.Errorf("the requests waited %v, and not four for nothing and two for a growing part of a round", waits)
 	}
 }
