@@ -69,6 +69,18 @@ func TestLeap(t *testing.T) {
 			w.tookIn(stale, far, links)
 		}
 	})
+	t.Run("AnAnchorsWalkCostsItsSectionNone", func(t *testing.T) {
+		w := newAlteredNetwork(t, 2, func(config *genesis.Config) {
+			config.Links = leapLinks
+			for i := range config.Nodes {
+				config.Nodes[i].Anchor, config.Nodes[i].Stale = i == seats || i == seats+1 || i == 3*seats, i >= 3*seats
+			}
+		})
+		key := w.genesis.Sections[0].Key
+		w.call(w.nodes[3*seats], call.Prove{Address: key.Prefix.First(), Table: true, Start: true})
+		w.run(2 * time.Second)
+		w.tookIn(w.nodes[3*seats+1:], chain.Trusted{Key: key, Ref: key.Ref(w.Network)}, 1)
+	})
 	t.Run("NeedsATrail", func(t *testing.T) {
 		w, stale, _, far := leapNetwork(t)
 		leaps := 0

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
@@ -54,6 +55,42 @@ func (v *view) lot(key chain.Trusted) quorum.PublicKey {
 func (t *Table) spared(p *petition, member quorum.PublicKey) bool {
 	roster := t.atlas.Own().Roster
 	return t.env.Lagging() && p.pressed > 0 && Rank(roster, member, t.lot(p.keys[0])) > roster.Quorum()+(p.pressed-1)*furtherSigners
+}
+
+// leaveToDelegate returns how long this node leaves the petition for a key to another member. An anchor has no leap to
+// pass on, so every signer of its petition would walk the chain. It therefore asks another member to petition.
+func (t *Table) leaveToDelegate(key chain.Trusted) time.Duration {
+	if other, found := t.leaper(key); found {
+		if _, asked := t.petitions[key.Ref.ID]; !asked {
+			t.env.Send(other, &peer.Ask{
+				Address: key.Prefix.First(), Known: t.atlas.Known(key.Prefix), Revision: t.env.Net.LatestID(),
+				Brief: true, Forward: true,
+			})
+		}
+		return 2 * t.petitionTurn() // It has yet to fetch the key.
+	}
+	if _, other := t.delegate(key, 0); other {
+		return t.petitionTurn()
+	}
+	return 0
+}
+
+// leaper returns the first member by lot that is no anchor, if this node is one and the table is a leap behind a key.
+func (t *Table) leaper(key chain.Trusted) (chain.Contact, bool) {
+	entry, listed := t.atlas.Table.At(key.Prefix.First())
+	if !t.atlas.Anchor() || !listed || key.Generation <= entry.Generation+chain.MinLeap {
+		return chain.Contact{}, false
+	}
+	own, lot := t.atlas.Own(), t.lot(key)
+	others := slices.DeleteFunc(slices.Clone(own.Members), func(member chain.Node) bool {
+		_, anchor := t.env.Net.Latest().AnchorAt(member.Key)
+		return anchor || member.Key == t.env.Self.Key
+	})
+	if len(others) == 0 || t.follows(key.Prefix) {
+		return chain.Contact{}, false
+	}
+	byLot := func(a, b chain.Node) int { return Rank(own.Roster, a.Key, lot) - Rank(own.Roster, b.Key, lot) }
+	return slices.MinFunc(others, byLot).Contact, true
 }
 
 // enlist leaves to a delegate an attempt that would have been routed, if that is for a long chain or for a first list

@@ -77,7 +77,7 @@ func (t *Table) admit(ref chain.Ref, hint quorum.PublicKey, then func()) {
 		}
 		t.env.Wait(t.unlisted, func() { t.admit(ref, hint, then) })
 		if !t.inRoster(hint) || hint == t.env.Self.Key {
-			t.petition(key, t.delegatesTurn(key)).until = t.wantedUntil()
+			t.petition(key, t.leaveToDelegate(key)).until = t.wantedUntil()
 			return
 		}
 		// A member that has stored the attestation can show why it may.
@@ -117,14 +117,6 @@ func (t *Table) petitionTurn() time.Duration {
 		return max(t.turnOf(1), t.env.Timeout()*3/2)
 	}
 	return t.turnOf(1)
-}
-
-// delegatesTurn is how long this node leaves the petition for a key to the delegate.
-func (t *Table) delegatesTurn(key chain.Trusted) time.Duration {
-	if _, other := t.delegate(key, 0); other {
-		return t.petitionTurn()
-	}
-	return 0
 }
 
 // passed reports whether a key is live, and has a successor here, though the table holds a later one in its place.
