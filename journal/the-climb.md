@@ -27,3 +27,10 @@ The simulator has passed builds that failed on real machines, and one machine ca
 ## The stale crowd, on one large machine
 
 **Question.** Do 1,200 nodes and 100,000 clients, over half of both stale, carry 300 messages a second with a p99 of 1 s after the first 30 s? `stale-crowd.json` needs 32 idle cores and about 50 GB, and smaller runs cannot show whether the crowd fills them.
+
+**Answer.** No. At 3f429ef9, with seed 9301, all 27,186 messages were read once and in order, but 327 were late. The warm p50 was 4.4 s and the p99 32 s. [The report](the-climb-crowd-report.txt) calls the run not made, since the hypervisor withheld 15% of the cores at its start.
+The cores were full throughout: 19 with nodes, at 64 ms a message, and 7 with the generator. Together they took 42 GB. Clients made 10,000 calls a second, for 300 messages.
+
+## 100 machines, with the new healing and no polls
+
+**Question.** Messages behind another now guess too, and members skip their turns while a route is proved to be cut. Both were measured only in the simulator. Do the quiet p99, the healing and the largest node now meet their aims, against the run above?
