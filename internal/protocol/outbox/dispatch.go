@@ -38,9 +38,10 @@ func (dp *dispatcher) dispatch(at *attempt, to *chain.Contact) {
 	dp.sendOffer(at.delivery, at, to)
 }
 
-// dispatchByRelays sends an attempt as an offer that needs no search, and no connection but for its receipt.
+// dispatchByRelays sends an offer once a cut has ended. It needs no search, and no connection but for its receipt.
 func (dp *dispatcher) dispatchByRelays(at *attempt) {
 	dp.makeOffer(at)
+	at.excused = true
 	dp.Relay.Post(at.delivery.stream.Recipient, dp.attempts.label(at), dp.lanes.number(at.delivery))
 }
 
