@@ -148,11 +148,12 @@ func (dp *dispatcher) needsSearch(d *pendingDelivery) bool {
 	return len(known) == 0 || dp.stuck(d) && dp.Env.Now.Sub(listed) > relocateEvery
 }
 
-// behindCut reports whether this node has itself found a delivery's route cut, so that no wide question would help.
+// behindCut reports whether this node holds fresh proof that a delivery's route is cut, so no wide question would help.
 // The search goes on in a turn that had no excuse, and where only its detour by the other neighbours is left.
 func (dp *dispatcher) behindCut(d *pendingDelivery) bool {
 	to := d.stream.Recipient
-	return !d.offered && dp.prober.Dark(to) && dp.Relay.Sideways(to) == nil
+	proved := dp.prober.Dark(to) || dp.auditor.Excused(to)
+	return proved && !d.offered && dp.Relay.Sideways(to) == nil
 }
 
 // stuck reports whether a delivery has gone for so long without a receipt that the listed members may be wrong.
