@@ -114,11 +114,13 @@ func oldExcusesDelayNoMail(t *testing.T, w *outage) {
 	ids := w.sendTo(0, 3, 1)
 	w.run(20 * time.Second)
 	old, asked := w.shown[len(w.shown)-1], 0
-	w.dark, w.forge = nil, func(nonce peer.Nonce) []peer.Message {
+	w.forge = func(nonce peer.Nonce) []peer.Message {
 		renewed := *old
 		renewed.Nonces, asked = []peer.Nonce{nonce}, asked+1
 		return []peer.Message{old, &renewed}
 	}
+	w.run(5 * timeout)
+	w.dark = nil
 	// Any member may be the one that reaches an honest partner, and it needs a lap. So the first must not be later.
 	if took := w.timeUntil(ids); took > 6*timeout || asked == 0 {
 		t.Errorf("the message took %v, and %d members asked for an excuse", took, asked)
