@@ -100,6 +100,11 @@ func checkSentFlags(f *pflag.FlagSet, one bool) error {
 			return fail(exitUsage, fmt.Errorf("--%s %s", name, why), "")
 		}
 	}
+	for _, name := range []string{"state", "since", "until", "receipt", "keep-size"} {
+		if value := f.Lookup(name).Value.String(); f.Changed(name) && (value == "" || value == "[]") {
+			return fail(exitUsage, fmt.Errorf("--%s is empty", name), "give it a value, or leave it out")
+		}
+	}
 	return nil
 }
 
@@ -121,7 +126,9 @@ func parseMoment(text string, endOfDay bool) (time.Time, error) {
 	}
 	for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", "2006-01-02T15:04:05", time.RFC3339} {
 		t, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), time.Local)
-		if err == nil && layout == time.DateOnly && endOfDay {
+		if err == nil && t.Before(time.Unix(0, 0)) { // the zero time would select all
+			return time.Unix(0, 0), nil
+		} else if err == nil && layout == time.DateOnly && endOfDay {
 			return t.AddDate(0, 0, 1), nil
 		} else if err == nil {
 			return t, nil

@@ -119,7 +119,9 @@ func (v *keyView) current(key string) (*record, error) {
 		return nil, errSpent
 	case isUnused(r, err):
 		r, err = &record{Key: key}, nil
-		r.adopt(&e)
+		if r.adopt(&e); stage == keylog.Arrived {
+			v.reconciler.add(key)
+		}
 	case err == nil && r.State == unknown && stage == keylog.Arrived:
 		r.adopt(&e)
 	}

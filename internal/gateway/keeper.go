@@ -52,7 +52,7 @@ type held struct {
 
 // chores are what is yet to be settled with the log.
 type chores struct {
-	joined    []*keyView // whose journals may be ahead of the log
+	joined    []*keyView // whose journals may be ahead of the log, or behind it
 	held      []held     // in order for each recipient
 	receipts  []keylog.Entry
 	deletions []string

@@ -52,6 +52,9 @@ func readQuery(r *http.Request) (q sent.Query, err error) {
 	if q.Since, err = timeIn(query, "since"); err == nil {
 		q.Until, err = timeIn(query, "until")
 	}
+	if query.Has("until") && q.Until.IsZero() { // which would select all
+		q.Until = time.Unix(0, 0)
+	}
 	return q, err
 }
 

@@ -55,7 +55,7 @@ func TestMessagesAreListedByTimeRecipientAndState(t *testing.T) {
 	for query, want := range map[string]string{
 		"limit=1": "c:pending b:unknown a:delivered", "to=" + carol.String(): "c:pending", "state=refused": "",
 		"state=pending,delivered": "c:pending a:delivered", "state=unknown&to=" + bob.String(): "b:unknown",
-		"since=" + between: "c:pending", "limit=1&until=" + between: "b:unknown a:delivered",
+		"until=0001-01-01T00:00:00Z": "", "since=" + between: "c:pending", "limit=1&until=" + between: "b:unknown a:delivered",
 	} {
 		if got := g.list(t, query); got != want {
 			t.Errorf("%s lists %q, want %q", query, got, want)
@@ -121,8 +121,37 @@ func TestOnlyAMessageThatNoCopyCanHaveSeenIsWithdrawn(t *testing.T) {
 	if got := fmt.Sprint(offers, len(g.client.Pending())); got != "[first last] 3" || g.saltOf("first") != kept {
 		t.Errorf("the offers and the count of messages are %s", got)
 	}
+	g.end(delivered)
+	g.end(unknown)
+	g.hear(keylog.Contents{Entries: []keylog.Entry{{Key: "offered", To: bob, Receipt: new(keylog.Receipt)}}})
+	for _, key := range []string{"offered", "first"} {
+		if withdraw(key, http.StatusConflict); !strings.Contains(g.list(t, ""), key) {
+			t.Errorf("%s is erased", key)
+		}
+	}
 	post("restored")
 	check(t, g.Close())
 	g = open(t, config)
 	withdraw("restored", http.StatusConflict)
+}
+
+// The state is lost, and the log has receipts from before the start, and one of a copy that runs.
+func TestKeysThatOnlyTheLogHasAreListed(t *testing.T) {
+	g, entries := open(t, offline(t)), []keylog.Entry{{Key: formerHorizon, Receipt: new(keylog.Receipt)}}
+	for i := range moveBatch + 1 {
+		entries = append(entries, keylog.Entry{Key: fmt.Sprint(i), To: bob, Receipt: &keylog.Receipt{Verified: time.Now()}})
+	}
+	g.hear(keylog.Contents{Entries: entries})
+	joined := g.keys.chores.take().joined
+	if len(joined) != 1 {
+		t.Fatal("the journal is never held against the log")
+	}
+	check(t, joined[0].ahead(entries, newChores()))
+	g.hear(receiptOfA)
+	g.expect(t, http.StatusOK, "GET")
+	for began := time.Now(); strings.Count(g.list(t, "limit=1000"), ":delivered") != moveBatch+2; time.Sleep(firstPause) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("it lists %s", g.list(t, ""))
+		}
+	}
 }

@@ -59,7 +59,7 @@ paths:
   /v1/messages:
     get:
       operationId: list
-      summary: A page of the messages that this gateway's state has, the newest first. Deleted keys are not among them.
+      summary: A page of the messages, the newest first. Of another copy's, it has those that were delivered before this gateway started, or have been asked for here.
       parameters:
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Identity"}}
         - {name: state, in: query, explode: false, schema: {type: array, items: {enum: [delivered, pending, refused, unknown]}}}
@@ -176,13 +176,13 @@ paths:
         - name: withdraw
           in: query
           description: >-
-            Also takes back a pending message, if this run of the gateway has saved it and has not yet offered it to the
-            key log. It then waits at most 5 s for the network. Until that has the deletion, an earlier backup would send the message.
+            Succeeds only for a message that will never arrive: one that was refused, or that this run of the gateway has
+            saved and has not yet offered to the key log. It then waits at most 5 s for the network. Until that has the deletion, an earlier backup would send the message.
           schema: {type: boolean, default: false}
       responses:
         "204": {description: It is forgotten.}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
-        "409": {$ref: "#/components/responses/Error", description: "It is pending, and cannot be taken back."}
+        "409": {$ref: "#/components/responses/Error", description: "It is pending, or with `withdraw` it may have left. Nothing is erased."}
   /v1/messages/{key}/receipt:
     parameters:
       - $ref: "#/components/parameters/key"

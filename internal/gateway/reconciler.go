@@ -1,15 +1,17 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 // reconciler follows an identity's delivered keys until the log has their receipts. It then notes that in the journal,
-// and has the log mark the answers that the journal has. No caller waits for either.
+// which gets a record if another copy has sent the message. And it has the log mark the answers that the journal has. No caller waits for either.
 type reconciler struct {
 	*keeper
 	scope   string
@@ -43,9 +45,11 @@ func (r *reconciler) run(ctx context.Context) error {
 			waiting[key] = true
 		}
 		unnoted, err := r.sift(waiting)
-		if err == nil && len(unnoted) > 0 {
-			err = r.journal.noteLogged(unnoted)
-			_ = pause(ctx, firstPause) // the next round sees the end
+		for batch := range slices.Chunk(unnoted, moveBatch) {
+			err = cmp.Or(err, r.journal.noteLogged(batch))
+			if pause(ctx, firstPause) != nil { // the next start finds any further batches again
+				break
+			}
 		}
 		if err != nil || ended {
 			return err
@@ -62,7 +66,7 @@ func (r *reconciler) run(ctx context.Context) error {
 }
 
 // sift takes from a set the keys that the log has as arrived or spent. It returns those that the journal is to note.
-func (r *reconciler) sift(waiting map[string]bool) (unnoted []string, err error) {
+func (r *reconciler) sift(waiting map[string]bool) (unnoted []keylog.Entry, err error) {
 	err = r.journal.view(func(b books) error {
 		for key := range waiting {
 			e, stage := r.keyLog.keys.Get(r.scope + key)
@@ -73,11 +77,11 @@ func (r *reconciler) sift(waiting map[string]bool) (unnoted []string, err error)
 				continue
 			}
 			known, err := b.read(key)
-			if err != nil {
-				continue // it has been deleted, or only the log has it
+			if errors.Is(err, errSpent) || !validKey.MatchString(key) {
+				continue
 			}
-			if !known.Logged {
-				unnoted = append(unnoted, key)
+			if err != nil || !known.Logged {
+				unnoted = append(unnoted, e)
 			}
 			for kind := range keylog.AnswerKind(answerKinds) {
 				if b.answer(e.Receipt.ID, e.To, kind) != nil {
@@ -90,11 +94,20 @@ func (r *reconciler) sift(waiting map[string]bool) (unnoted []string, err error)
 	return unnoted, err
 }
 
-func (j *journal) noteLogged(keys []string) error {
+func (j *journal) noteLogged(entries []keylog.Entry) error {
 	return j.change(func(b books) (err error) {
-		for _, key := range keys {
-			if r, gone := b.read(key); gone == nil { // it may have been deleted meanwhile
-				r.Logged = true
+		for _, e := range entries {
+			_, key := keylog.SplitScope(e.Key)
+			r, unread := b.read(key)
+			switch {
+			case isUnused(r, unread):
+				r = &record{Key: key, note: note{Logged: true}}
+				r.adopt(&e)
+				err = errors.Join(err, b.add(r, e.Receipt.Verified))
+			case unread == nil: // or it has been deleted meanwhile
+				if r.Logged = true; r.State == unknown {
+					r.adopt(&e)
+				}
 				err = errors.Join(err, b.write(r))
 			}
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -60,12 +61,18 @@ func (l *choreList) retract(owner *sender, r *record) (first *client.Sending, er
 }
 
 // withdraw erases a pending record, and spends its key. Later messages to its recipient are signed anew.
+// It succeeds only if the message never arrives, so it leaves a record that is delivered or unknown.
 func (s *sender) withdraw(ctx context.Context, key string) error {
-	r, err := s.journal.get(key)
-	if err == nil {
-		err = s.withdrawInTurn(r)
+	r, err := s.keys.lookUp(ctx, key)
+	switch {
+	case err != nil:
+		return err
+	case r.State == refused:
+		return s.journal.forgetRefused(key)
+	case r.State != pending:
+		return problem{fmt.Errorf("the message cannot be withdrawn, since it is %v", r.State), http.StatusConflict}
 	}
-	if err != nil {
+	if err := s.withdrawInTurn(r); err != nil {
 		return err
 	}
 	s.dropBody(key, r.Body)

@@ -47,7 +47,7 @@ func sentListsMessagesAndGivesReceipts(l *live) {
 	l.listsSent("1:delivered", "--before", serial(2))
 	l.listsSent("", "--state", "pending,unknown")
 	l.contains(l.word("sent"), "carl", `file "file"`, "yet to be written")
-	for _, bad := range []string{"bob", "--since=soon", "--state=sent", "--limit=0", "--receipt=r.json", "--keep-size=5", "--to=nobody"} {
+	for _, bad := range []string{"bob", "--since=soon", "--state=sent", "--limit=0", "--receipt=r.json", "--keep-size=5", "--to=nobody", "--state=", "--since="} {
 		l.lanternet(2, "", "sent", bad)
 	}
 

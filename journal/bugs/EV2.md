@@ -12,7 +12,9 @@ A new gateway also needs about 1.5 s of CPU to make its log, which may explain t
 One part is known, from `backups` at f42d7653, where 41 receipts were late and the slowest took 86 s. The restore had lost 22 pending keys, which the test posts again one at a time.
 `sender.send` repeated a claimed key's letter inside the request, and past its `wait`. A caller that gave up cancelled that work, and its next post began it afresh. Two keys met that.
 
-**Fix.** Of that part: a post of a claimed key is saved as pending like any other, and `repeatClaims` sends the letter whatever its caller does. Posts from before the log's first reading already went that way, so the way inside the request is gone.
+Another part showed in seed 206 of `TestSweep`, with 150 steps on full cores. Three copies of one gateway ran at once, and one was deposed again and again, so that its receipts took 41 s. Nothing makes the copies' turns fair.
+
+**Fix.** Of the first part: a post of a claimed key is saved as pending like any other, and `repeatClaims` sends the letter whatever its caller does. Posts from before the log's first reading already went that way, so the way inside the request is gone.
 The next letter no longer waits until the log has the receipt of the one before. `TestAPostOfAClaimedKeyIsSavedAndKeepsToItsWait` holds it. The rest has had no fix.
 
 **Test.** `make everyday ONLY=backups` has met it once in four runs. On two cores, under `taskset`, it met it in two of three at 16a0106c, with waits of 33 and 36 s. The late posts that those runs name came just as the gateway was restored, after a split.
