@@ -38,8 +38,11 @@ func simCommand() *cobra.Command {
 			if err := rig.check(cmd, len(args) == 1); err != nil {
 				return err
 			}
+			if verbose > 0 {
+				draw.Log, draw.Frames, parallel = cmd.ErrOrStderr(), verbose > 1, 1
+			}
 			if len(args) == 1 {
-				rig.Ed25519 = draw.Ed25519
+				rig.Ed25519, rig.Log, rig.Frames = draw.Ed25519, draw.Log, draw.Frames
 				return rig.run(cmd, args[0], asJSON)
 			}
 			last := seed
@@ -61,9 +64,6 @@ func simCommand() *cobra.Command {
 				if name != "none" && !slices.Contains(known, name) {
 					return fmt.Errorf("--faults: there is no fault %q; see --help", name)
 				}
-			}
-			if verbose > 0 {
-				draw.Log, draw.Frames, parallel = cmd.ErrOrStderr(), verbose > 1, 1
 			}
 			// Runs make much garbage, and most are small.
 			debug.SetGCPercent(800)
