@@ -46,6 +46,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Cheap handovers](cheap-handovers.md)
 - [Handovers on full machines](handovers-under-load.md)
 - [Handovers that cost what has changed](cost-of-churn.md)
+- [The pause of a handover, and the loss of a leader](the-pause.md)
 - [Splitting membership, and why three detectors and three collectors remain](owners-of-membership.md)
 - [Splitting five large types, and why the protocol is larger all the same](large-types.md)
 - [Merging](merging.md)

@@ -1,4 +1,4 @@
-# HT1. A hot section is slow under a hostile leader, and stops for a handover
+# HT1. A hot section is slow under a hostile leader, or in a handover with a liar
 
 State: open.
 
@@ -9,8 +9,9 @@ In another run the section changed its key after 60,000 messages, and next to no
 
 **Cause.** Only the leader names the crew, so behind a hostile one all mail goes by offers. Why the bar did not help was not traced: the next leader may have been hostile too. A handover's work grows with the mail since the last.
 
-**Fix.** None. The crew no longer shrinks around a handover, whose gain was not measured.
+**Fix.** None for the hostile leader. An honest handover now [drains the section](../the-pause.md#a-hot-section) first, which `TestAHandoverDelaysAHotSectionsMailByLittle` tests.
+If one member says that it differs, all still copy each other under the throttle, which passes about 650 small messages a second.
 
 **Test.** `make build`, then `bin/lanternet-lab sim speed/sections/hostile.json --prices speed/sections/prices.json --until 41s`. When a black hole leads differs from build to build.
 
-**Known issue.** A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key.
+**Known issue.** A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and for as long as a hostile or very slow member puts off its handover.

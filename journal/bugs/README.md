@@ -66,7 +66,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [CO4](CO4.md): When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen. (`TestFullMachines/StaleSections`)
 - [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
 - [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
-- [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and its mail stops for 5 s or more when it changes its key. (`speed/sections/hostile.json`)
+- [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and for as long as a hostile or very slow member puts off its handover. (`speed/sections/hostile.json`)
 - [CA2](CA2.md): When a thousand clients or more start at once on a few sections with no CPU to spare, next to no mail moves for 20 to 30 s. Nothing is lost. (`TestACrowdOfClientsThatStartAtOnce`)
 - [LA3](LA3.md): If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it. (`TestFullMachines/ForgersAndJoins`)
 - [AU1](AU1.md): If hostile members, old disks and a partition meet on machines with no CPU to spare, a section's receipts can take over a minute, also after there is CPU again. (`TestFullMachines/LiarsOldDisksAndAPartition`)

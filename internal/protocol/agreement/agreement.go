@@ -16,7 +16,9 @@
 //
 // All that is for when things go wrong. At first, members tell only the leader,
 // whose certificates tell the rest, so a step costs 2n messages and not n squared.
-// A member that has to repeat a vote, or leaves the first round, tells everyone.
+// The leader may be far from most members, so each also shows its votes to a hub of
+// its own choice, which passes certificates on likewise. A member that has to repeat
+// a vote, or leaves the first round, tells everyone.
 //
 // The package does no I/O, and the same calls always give the same output.
 package agreement
@@ -74,6 +76,10 @@ func (r *record) Code(c *wire.Coder) {
 
 // Agreement is one member's part.
 type Agreement struct {
+	// Hub is the seat, if any, that counts this member's votes in the first round beside the leader. The hub should be
+	// near a quorum, and the same for most members. It has no say in what is proposed, and a bad one costs nothing.
+	Hub quorum.Seats
+
 	config Config
 	seat   int
 	own    record
@@ -89,7 +95,7 @@ type Agreement struct {
 
 	sends    []Send
 	news     bool // own.Status is yet to be announced
-	hushed   bool // it was announced to the collector at most
+	hushed   bool // it was announced to the collectors at most
 	repeated bool // the collector has once let its time run out
 	open     bool // the first leader is no longer relied on to pass votes on
 	repeatAt time.Time
@@ -198,7 +204,7 @@ func (a *Agreement) Extend(now time.Time) {
 		return
 	}
 	a.round.deadlines[Waiting], a.repeated = time.Time{}, false
-	if _, relied := a.Collector(); relied {
+	if _, relied := a.Collectors(); relied {
 		a.repeatAt = now.Add(a.patience() + a.allowance)
 	}
 }
@@ -284,10 +290,10 @@ func (a *Agreement) Proposer() (seat int, known bool) {
 	return a.config.Leader(0), a.decided() && a.own.Proof.Round == 0
 }
 
-// Collector returns the seat of the first leader, for as long as all goes well enough to tell only that one.
-func (a *Agreement) Collector() (seat int, relied bool) {
+// Collectors returns the first leader and the hub, and whether all goes well enough to tell only those.
+func (a *Agreement) Collectors() (seats quorum.Seats, relied bool) {
 	refused := a.own.Step == Prevote && a.own.Prevote == nil || a.own.Step == Precommit && a.own.Precommit == nil
-	return a.config.Leader(0), !a.open && !refused && a.own.Round == 0 && !a.leaderless()
+	return a.Hub.With(a.config.Leader(0)), !a.open && !refused && a.own.Round == 0 && !a.leaderless()
 }
 
 func (a *Agreement) decided() bool { return a.own.Proof.decides() }

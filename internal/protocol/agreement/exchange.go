@@ -153,7 +153,7 @@ func (a *Agreement) answer(now time.Time, seat int, m *Message) {
 
 // broadcast announces a new status at once, and an old one ever more rarely.
 func (a *Agreement) broadcast(now time.Time) {
-	_, relied := a.Collector()
+	_, relied := a.Collectors()
 	switch {
 	case a.news:
 		a.announce(false)
@@ -189,9 +189,13 @@ func (a *Agreement) announce(again bool) {
 	if bare := a.round.bare; bare != nil && !a.decided() {
 		m.Want = &bare.Hash
 	}
-	collector, relied := a.Collector()
-	if a.hushed = relied && !again && collector != a.seat && m.Want == nil; a.hushed {
-		to &= 1 << collector
+	collectors, relied := a.Collectors()
+	if a.own.Step == Waiting {
+		collectors = 1 << a.config.Leader(0) // there is no vote for a hub to count
+	}
+	spreads := a.leads() || collectors.Has(a.seat) && a.Polka()
+	if a.hushed = relied && !again && !spreads && m.Want == nil; a.hushed {
+		to &= collectors
 		if a.decided() {
 			to = 0 // most likely the decision came from there
 		}

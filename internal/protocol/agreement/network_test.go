@@ -51,6 +51,34 @@ func TestWhenAllGoesWellMembersTellOnlyTheLeader(t *testing.T) {
 	}
 }
 
+func TestAHubSavesTheTripsToADistantLeader(t *testing.T) {
+	const far = 10 * latency
+	for name, c := range map[string]struct {
+		hubIsUp bool
+		within  time.Duration
+	}{"a hub that works": {true, 2*far + 4*latency}, "a silent one": {false, 6 * far}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, configs(25, hashes{}), 0)
+			w.delays = func(from, to *member, m *Message) []time.Duration {
+				switch {
+				case from.seat == 0 || to.seat == 0:
+					return []time.Duration{far}
+				case from.seat == 1 && !c.hubIsUp:
+					return nil
+				}
+				return prompt(from, to, m)
+			}
+			for _, m := range w.members {
+				m.Hub = 1 << 1
+			}
+			w.wake(w.members...)
+			if w.settle(gathering + c.within); w.sent > 16*len(w.members) {
+				t.Errorf("%d messages", w.sent)
+			}
+		})
+	}
+}
+
 func TestTheOthersFinishWhatALeaderLeavesOff(t *testing.T) {
 	for _, last := range []Step{Prevote, Precommit} {
 		w := newWorld(t, configs(25, hashes{}), 0)

@@ -167,7 +167,9 @@ func (c *chaos) disturb(m *member) {
 	case dice < 4:
 		c.side[m] = !c.side[m]
 	case dice < 6:
-		m.Absent(c.now, quorum.Seats(c.random.Uint32()))
+		absent := c.random.Uint32()
+		m.Hub = 1 << (int(absent>>16) % len(m.peers))
+		m.Absent(c.now, quorum.Seats(absent))
 		c.flush(m)
 	case dice < 12:
 		c.wake(m)

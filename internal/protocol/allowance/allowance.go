@@ -58,6 +58,9 @@ type charge struct {
 
 // Book is one node's accounts.
 type Book struct {
+	// Draining says that the node coordinates no new mail for a moment, so that what is in flight reaches every member.
+	Draining bool
+	Intake   Intake
 	Throttle Throttle
 
 	own      Account

@@ -368,3 +368,15 @@ func TestAResendGetsTheStoredCertificate(t *testing.T) {
 		t.Error("it is not accepted at once")
 	}
 }
+
+func TestACallGoesToTheDeputyWithinATimeoutOfALeadersPowerCut(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 1)
+	member := w.nodes[2]
+	w.run(5 * time.Second)
+	w.nodes[0].machine = nil
+	ids := w.burst(member, 1, 3)
+	if w.run(950 * time.Millisecond); having[call.Accepted](w, ids) != len(ids) || w.status(member).Counters.Rounds > 0 {
+		t.Errorf("%d calls were accepted, and the member ran %d rounds", having[call.Accepted](w, ids), w.status(member).Counters.Rounds)
+	}
+}

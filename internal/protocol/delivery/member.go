@@ -48,6 +48,8 @@ type Member struct {
 	Refilling bool
 	// Restored is when the latest refill began, or zero.
 	Restored time.Time
+	// Undrained is the work that waits for the end of a drain.
+	Undrained env.Waitlist
 
 	servedAs     quorum.Hash // the last key under which the node has served
 	servedSince  time.Time

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/allowance"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/health"
@@ -24,6 +25,7 @@ import (
 type drafter struct {
 	env      *env.Env
 	atlas    *atlas.Atlas
+	book     *allowance.Book
 	term     *term.Term
 	health   *health.Detector
 	roster   *roster.Roster
@@ -54,10 +56,11 @@ func (d *drafter) draft(r *readiness) *successor.Proposal {
 	if r.quorate.IsZero() {
 		r.quorate = d.env.Now
 	}
-	stragglers := slices.ContainsFunc(t.Nodes(), func(node chain.Node) bool {
-		return !p.HasReady(node.Key) && !d.health.Suspected(node.Key)
-	})
-	if stragglers && d.env.Now.Sub(r.quorate) < gatherFor {
+	straggles := func(node chain.Node) bool { return !p.HasReady(node.Key) && !d.health.Suspected(node.Key) }
+	stragglers := slices.ContainsFunc(t.Nodes(), straggles)
+	// A reserve of a hot section takes seconds to copy, and mail waits while the section drains.
+	awaited := stragglers && !d.book.Draining || slices.ContainsFunc(t.Members, straggles)
+	if awaited && d.env.Now.Sub(r.quorate) < gatherFor {
 		return nil
 	}
 	d.roster.Candidates.Prune()

@@ -12,6 +12,8 @@ import (
 const (
 	ration     = 2 * peer.MaxChanges
 	comparison = 1024
+	// changeBytes of a tree's nodes count as one change.
+	changeBytes = 256
 )
 
 // fetcher copies the trees that members name. Naming a tree takes a few bytes, and comparing or storing it takes far
@@ -32,7 +34,11 @@ func (f *fetcher) charge(member quorum.PublicKey, cost int) (affordable bool) {
 
 // expand stores a tree that a member has described.
 func (f *fetcher) expand(member quorum.PublicKey, tree *peer.Tree) {
-	if affordable := f.charge(member, len(tree.Changes)); affordable {
+	size := 0
+	for _, node := range tree.Nodes {
+		size += len(node)
+	}
+	if affordable := f.charge(member, len(tree.Changes)+size/changeBytes); affordable {
 		f.repair.Copies.Expand(tree)
 	}
 }

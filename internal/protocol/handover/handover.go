@@ -23,6 +23,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/handoff"
 	"github.com/lanternet/lanternet/internal/protocol/health"
+	"github.com/lanternet/lanternet/internal/protocol/leader"
 	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/precopy"
@@ -48,6 +49,7 @@ type Sources struct {
 	Roster   *roster.Roster
 	Merge    *merge.Merge
 	Giver    *handoff.Giver
+	Leaders  *leader.Leaders
 }
 
 // Handover routes the messages of a handover to its steps, and drives the agreement.
@@ -117,7 +119,7 @@ func (h *Handover) makeSteps(unfinished *compaction) {
 		timeouts: h.timeouts, preparer: h.preparer, sealer: h.sealer, reports: h.reports,
 		reviewer: h.reviewer, linker: h.linker,
 		drafter: &drafter{
-			env: e, atlas: p.Atlas, term: t, health: s.Health, roster: s.Roster, merge: s.Merge,
+			env: e, atlas: p.Atlas, book: p.Book, term: t, health: s.Health, roster: s.Roster, merge: s.Merge,
 			renewals: s.Recovery.Renewals, reviewer: h.reviewer,
 		},
 	}
@@ -216,7 +218,7 @@ func (h *Handover) flushPrecopy(suspected quorum.Seats) {
 	t, r := h.term, h.sources.Recovery
 	_, yielded := h.sources.Merge.Yielded()
 	t.Precopy.Hurried = yielded || r.Renewals.Wanted() || r.VoteCheck.Pending()
-	t.Precopy.Leader = t.Leader()
+	t.Precopy.Leader, t.Precopy.Trip = t.Leader(), h.sources.Leaders.Trip(h.sources.Leaders.Leader().Key)
 	if ticked := t.Precopy.Flush(suspected); ticked && (t.Precopy.Holding() || t.Precopy.Copying()) {
 		t.Agreement.Extend(h.env.Now)
 	}
@@ -230,6 +232,10 @@ func (h *Handover) flushAgreement(suspected quorum.Seats) (repeating bool) {
 	t, r := h.term, h.sources.Recovery
 	delay := h.timeouts.updateDelay(h.sealer.round, h.sealer.escalated())
 	t.Agreement.Delay(delay)
+	// The leader for mail is central, and is the first to need the link.
+	if seat := t.Roster.Seat(h.sources.Leaders.Leader().Key); seat >= 0 {
+		t.Agreement.Hub = 1 << seat
+	}
 	t.Agreement.Absent(h.env.Now, suspected)
 	t.Agreement.Allow(h.timeouts.margin())
 	out := t.Agreement.Flush(h.env.Now)

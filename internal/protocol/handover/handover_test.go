@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/handoff"
 	"github.com/lanternet/lanternet/internal/protocol/handover"
 	"github.com/lanternet/lanternet/internal/protocol/health"
+	"github.com/lanternet/lanternet/internal/protocol/leader"
 	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
@@ -35,6 +36,7 @@ func start(n *termtest.Node) *member {
 	disk := recovery.NewDisk(p, true, recovery.Without{})
 	s.Recovery = recovery.New(p, disk, recovery.NewCounters(p.Env), s.Health, nil)
 	s.Roster = roster.New(p, s.Health, s.Merge)
+	s.Leaders = leader.New(p.Env, p.Atlas)
 	m := &member{Node: n, Sources: s}
 	m.Handover = handover.New(p, s, m)
 	p.Atlas.Activate()

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A member that has sent its vote to the collector alone sends it to all, if no link has come after collectFor.
+	// A member that has sent its vote to the collectors alone sends it to all, if no link has come after collectFor.
 	collectFor = time.Second
 	resendLink = 2 * time.Second
 	// shareWait is how long the collector holds back a list, for the last shares of a joint certificate.
@@ -32,7 +32,7 @@ type linker struct {
 
 	early    map[quorum.PublicKey]*peer.LinkVote // that came before the decision
 	tally    *quorum.Tally
-	collects bool // others send their votes to this node alone, and wait for the link
+	collects bool // others send their votes to this node, and wait for the link
 	resend   env.Timer
 
 	// These are for the joint certificate: see joint.go.
@@ -63,13 +63,15 @@ func (l *linker) sign(plan *quorum.Plan, next []*chain.Census) {
 		}
 	}
 	vote := &peer.LinkVote{Key: t.Ref, Signature: l.env.Sign(digest), Share: share}
-	collector, relied := t.Agreement.Collector()
-	l.collects = t.Roster[collector] == l.env.Self.Key
+	collectors, relied := t.Agreement.Collectors()
+	l.collects = collectors.Has(t.Roster.Seat(l.env.Self.Key))
 	if !relied {
 		l.retransmit(vote)
 		return
 	}
-	l.env.Promise(t.Members[collector].Contact, vote)
+	for seat := range collectors.All() {
+		l.env.Promise(t.Members[seat].Contact, vote)
+	}
 	l.retransmitAfter(vote, collectFor+l.env.LoadSlack()/2)
 }
 
@@ -143,6 +145,9 @@ func (l *linker) certified(certificate quorum.Certificate) {
 // whose leader may otherwise be the one that a silent member should have told.
 func (l *linker) hold(link *chain.Link) {
 	l.term.Link = link
+	if c := l.compaction; c != nil && c.key == l.term.Ref && link.Certificate.Joint {
+		l.compaction = nil // the other collector was quicker
+	}
 	if sibling, ok := l.merge.Partner(); ok && l.term.Member && link.Kind.Merges() {
 		l.env.SendAll(sibling.Members, &peer.Linked{Link: *link})
 	}

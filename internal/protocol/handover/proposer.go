@@ -94,10 +94,16 @@ func (p *proposer) takeSnapshot() {
 	base, limit := t.Root, snapshotChanges
 	if p.turn != nil {
 		base, limit = p.turn.prepare.Snapshot.Root, finalChanges
+		if p.book.Draining {
+			limit = peer.MaxChanges // the line is free, and mail would wait for each round trip of a walk
+		}
 	} else {
 		p.turn = &turn{readiness: readiness{since: p.env.Now}, commitments: map[quorum.PublicKey]*quorum.Commitment{}}
 	}
 	described := p.repair.States.Describe(snapshot, base, limit)
+	if len(described.Changes) == 0 && p.book.Intake.Hot(p.env.Now) {
+		described.Nodes = p.repair.States.Top(snapshot)
+	}
 	p.turn.prepare = &peer.Prepare{Key: t.Ref, Snapshot: described, Final: p.book.Throttle.Imposed()}
 	p.askAfresh()
 }
@@ -140,6 +146,9 @@ func (p *proposer) ask() {
 	p.env.SendAll(rest, &peer.Prepare{Key: t.Ref, Snapshot: peer.Tree{Root: t.Root}})
 	if request := p.sealer.request(); t.Phase == term.Sealed && len(request.Readies) > 0 && !p.reports.settled {
 		p.reports.ask(request) // mail waits, and this saves a round trip
+	}
+	if tree := &u.prepare.Snapshot; len(tree.Changes) > finalChanges || len(tree.Nodes) > 0 { // too much to send twice
+		u.prepare = &peer.Prepare{Key: t.Ref, Snapshot: peer.Tree{Root: tree.Root, Base: tree.Base}, Final: u.prepare.Final}
 	}
 	p.preparer.prepare(p.env.Self.Key, u.prepare)
 	p.preparer.answer()

@@ -19,7 +19,11 @@ func (h *Handover) admit(from quorum.PublicKey, key chain.Ref, again func()) boo
 	case key == t.Ref && t.Census != nil:
 		return true
 	case key.Generation < t.Ref.Generation:
-		h.env.Mention([]chain.Node{{Contact: chain.Contact{Key: from}}}, p.Trust.NewHello(false))
+		if node, listed := t.Find(from); listed {
+			h.env.Mention([]chain.Node{node}, p.Trust.NewHello(false))
+		} else {
+			p.Trust.SendHello(from) // a leaver goes on this word, so it must wait for the disk
+		}
 	default:
 		p.Atlas.Await(again)
 		if key != t.Ref && key != p.Atlas.Own().Ref {

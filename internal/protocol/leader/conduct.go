@@ -202,6 +202,10 @@ func (l *Leaders) Barred(from quorum.PublicKey, m *peer.Barred) {
 	if !roster.Has(from) || !roster.Has(m.Leader) {
 		return
 	}
+	if m.Silent {
+		l.Failover.heedWarning(m.Leader)
+		return
+	}
 	h := l.record(m.Leader)
 	if h.accusers == nil {
 		h.accusers = map[quorum.PublicKey]time.Time{}

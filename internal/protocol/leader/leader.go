@@ -46,6 +46,8 @@ const (
 
 // Leaders is one node's view of who leads its section and its neighbours.
 type Leaders struct {
+	Failover Failover
+
 	env   *env.Env
 	atlas *atlas.Atlas
 	peers map[quorum.PublicKey]*record
@@ -87,10 +89,12 @@ type record struct {
 
 // New returns the part.
 func New(e *env.Env, a *atlas.Atlas) *Leaders {
-	return &Leaders{
+	l := &Leaders{
 		env: e, atlas: a, peers: map[quorum.PublicKey]*record{},
 		hops: map[address.Prefix]quorum.PublicKey{}, crews: map[address.Prefix]crew{},
 	}
+	l.Failover = Failover{env: e, leaders: l}
+	return l
 }
 
 func (l *Leaders) record(node quorum.PublicKey) *record {
@@ -125,6 +129,7 @@ func (l *Leaders) Heard(node quorum.PublicKey, m peer.Message) {
 			h.worked = l.env.Now
 			if proposal, ok := m.(*peer.Propose); ok {
 				h.coordinated = l.env.Now
+				l.Failover.noteProposal(l.env.Cause.Bytes)
 				h.proposed(l.env.Now, proposal)
 			}
 		}

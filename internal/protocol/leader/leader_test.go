@@ -112,6 +112,8 @@ func (w *world) deliver(l letter) bool {
 		m.Confirm(from)
 	case *peer.Confirm:
 		m.Confirmed(from, message)
+	case *peer.Barred:
+		m.Barred(from, message)
 	}
 	return true
 }
@@ -242,6 +244,54 @@ func TestTheDeputyTakesOverAtOnceFromALeaderThatCrashes(t *testing.T) {
 	w.members[middle].deaf = false
 	if w.run(16 * time.Second); w.leaderOf(0) != middle {
 		t.Errorf("with the leader back, member 0 follows %d", w.leaderOf(0))
+	}
+}
+
+func TestAllLeaveASilentLeaderThatOneHasChecked(t *testing.T) {
+	w := newWorld(t).settled()
+	w.members[middle].deaf = true
+	w.members[0].Failover.CheckIfQuiet(w.key(middle))
+	w.run(time.Second)
+	for _, i := range []int{0, 1, 2, 4, 5, 6} {
+		if silent := w.members[i].Failover.TakeSilent(); w.leaderOf(i) != middle-1 || len(silent) != 1 {
+			t.Errorf("member %d follows %d, and has found %d silent", i, w.leaderOf(i), len(silent))
+		}
+	}
+}
+
+func TestALeaderWhoseLineMayBeFullIsNotLeft(t *testing.T) {
+	w := newWorld(t).settled()
+	m := w.members[0]
+	m.Env.Cause.Bytes = 1 << 20
+	m.Heard(w.key(middle), &peer.Propose{})
+	w.members[middle].deaf = true
+	w.run(time.Second)
+	m.Failover.CheckIfQuiet(w.key(middle))
+	if w.run(time.Second); w.leaderOf(0) != middle {
+		t.Errorf("member 0 follows %d", w.leaderOf(0))
+	}
+}
+
+func TestTheWordThatALeaderIsSilentDeposesNobody(t *testing.T) {
+	w := newWorld(t).settled()
+	for from := 1; from < seats; from++ {
+		w.members[0].Barred(w.key(from), &peer.Barred{Leader: w.key(middle), Silent: true})
+	}
+	if w.run(time.Second); w.leaderOf(0) != middle || len(w.members[0].Failover.TakeSilent()) > 0 {
+		t.Errorf("member 0 follows %d", w.leaderOf(0))
+	}
+}
+
+func TestALeaverGivesUpTheLeadAtOnce(t *testing.T) {
+	w := newWorld(t).settled()
+	w.members[middle].Failover.Retire()
+	for _, wait := range []time.Duration{seats * tick, time.Minute} {
+		w.run(wait)
+		for i := range seats {
+			if w.leaderOf(i) == middle {
+				t.Errorf("member %d still follows it after %v", i, wait)
+			}
+		}
 	}
 }
 

@@ -154,7 +154,7 @@ func (l *Leaders) reckon() (peer.Score, bool) {
 	roster := l.atlas.Own().Roster
 	members, landmarks := l.trips(roster), l.trips(l.landmarks)
 	measuring := func(node chain.Node) bool { return l.record(node.Key).pings < introductions }
-	if len(members) < roster.Quorum() || slices.ContainsFunc(l.landmarkNodes(), measuring) {
+	if l.Failover.retired || len(members) < roster.Quorum() || slices.ContainsFunc(l.landmarkNodes(), measuring) {
 		return 0, false
 	}
 	mean := meanCube(members)

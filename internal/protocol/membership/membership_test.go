@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/admission"
 	"github.com/lanternet/lanternet/internal/protocol/atlas/atlastest"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/leader"
 	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
@@ -22,7 +23,8 @@ func start(n *termtest.Node) *membership.Membership {
 	n.Atlas.Seal()
 	n.Atlas.Unseat()
 	applicant := admission.NewApplicant(n.Env, netip.Addr{}, address.Prefix{})
-	m := membership.New(n.Env, n.Atlas, n.Trust, n.Repair, n.Ledger, n.Book, applicant, membership.Start{})
+	leaders := leader.New(n.Env, n.Atlas)
+	m := membership.New(n.Env, n.Atlas, n.Trust, n.Repair, n.Ledger, n.Book, leaders, applicant, membership.Start{})
 	m.Changed()
 	return m
 }

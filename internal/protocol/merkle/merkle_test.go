@@ -127,6 +127,27 @@ func TestAWalkFetchesAWholeTreeAndASweepKeepsIt(t *testing.T) {
 	})
 }
 
+func TestTheLargestNodesOfATreeAreTakenOnlyUnderItsRoot(t *testing.T) {
+	eachPair(func(_ *rand.Rand, a, b set) {
+		theirs, disk := Open(kv.NewMemory()), kv.NewMemory()
+		root, other, mine := a.tree(t, theirs), b.tree(t, theirs), Open(disk)
+		if root == other {
+			return
+		}
+		if mine.AddBelow(root, theirs.Largest(other, 1)); len(names(disk)) > 0 {
+			t.Fatal("another tree's node is stored")
+		}
+		top := theirs.Largest(root, 5)
+		if mine.AddBelow(root, top); len(top) > 5 || len(names(disk)) != len(top) {
+			t.Fatalf("%d nodes of %d are stored", len(names(disk)), len(top))
+		}
+		mine.AddBelow(root, theirs.Largest(root, 2*len(a)))
+		if changes, whole := mine.Changes(quorum.Hash{}, root, len(a)); !whole || len(changes) != len(a) {
+			t.Fatalf("all nodes give %d records of %d", len(changes), len(a))
+		}
+	})
+}
+
 func names(disk kv.Store) (all []string) {
 	disk.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
 		all = append(all, string(key))

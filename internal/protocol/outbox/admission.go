@@ -59,6 +59,7 @@ func (ad *admission) enqueue(s *send) {
 // drain takes from the queue what there is room for, and tells the newcomers that are left to wait.
 func (ad *admission) drain(leads bool) {
 	_, serving := ad.Atlas.Serving()
+	serving = serving && !ad.Book.Draining
 	for serving && ad.limits.window.open() {
 		d := ad.limits.queue.pop(func(section address.Prefix) bool { return !ad.limits.blocks(section, leads) })
 		if d == nil {
@@ -81,7 +82,7 @@ func (ad *admission) drain(leads bool) {
 			ad.calls.wait(s, peer.Slow)
 		}
 	}
-	ad.newcomers, ad.limits.mayAdmit = nil, false
+	ad.newcomers, ad.limits.mayAdmit = nil, ad.Book.Draining
 }
 
 // take puts in an outbox all that waits for it, in order, and has that carried.

@@ -94,14 +94,8 @@ func (f *Forwarder) forward(s *send) {
 		m.Purpose = peer.Timed
 	}
 	f.Env.Send(leader, m)
-	if timeout := f.Env.Timeout(); s.plain && !s.remote() && f.Leaders.AtFault(leader.Key) {
-		f.Env.Set(&s.timer, timeout*2/5, func() {
-			f.monitor.shareRequest(s)
-			f.Env.Set(&s.timer, timeout-timeout*2/5, func() { f.unanswered(s) })
-		})
-	} else {
-		f.Env.Set(&s.timer, timeout, func() { f.unanswered(s) })
-	}
+	shares := s.plain && !s.remote() && f.Leaders.AtFault(leader.Key)
+	f.monitor.await(s, f.Env.Timeout(), shares, func() { f.unanswered(s) })
 	if f.slow() {
 		f.calls.wait(s, peer.Slow)
 	}

@@ -13,6 +13,26 @@ import (
 // leaderMonitor tells package leader how the section's leader has dealt with the mail that it was given.
 type leaderMonitor struct{ view }
 
+// await sets a send's timer for its leader's answer. Once the answer to a small send is overdue, the leader is checked,
+// and the request may be shared. On full machines only the latter is worth a wake-up.
+func (lm *leaderMonitor) await(s *send, wait time.Duration, shares bool, expired func()) {
+	if !s.plain || lm.Env.Loaded() && !shares {
+		lm.Env.Set(&s.timer, wait, expired)
+		return
+	}
+	overdue := lm.Leaders.Failover.Overdue()
+	lm.Env.Set(&s.timer, overdue, func() {
+		if shares {
+			lm.shareRequest(s)
+		}
+		lm.Leaders.Failover.CheckIfQuiet(s.leader)
+		lm.Env.Set(&s.timer, wait-overdue, func() {
+			lm.Leaders.Failover.CheckIfQuiet(s.leader)
+			expired()
+		})
+	})
+}
+
 // blame passes over a leader whose send this node has had to serve, if that was ignored or had no turn.
 // That the leader was late is only a fault, since a client can bring it about for a moment.
 func (lm *leaderMonitor) blame(s *send) {

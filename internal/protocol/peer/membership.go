@@ -145,6 +145,8 @@ type Level struct {
 	Holds []quorum.Hash
 	// Open says that it no longer keeps back its Ready.
 	Open bool
+	// Drain asks the coordinators to take no new mail for a moment. It counts only from the leader.
+	Drain bool
 }
 
 // Stage is how far the sender of a Level has come.
@@ -165,6 +167,7 @@ func (m *Level) Code(c *wire.Coder) {
 	m.Root.Code(c)
 	wire.List(c, &m.Holds, quorum.MaxSeats)
 	c.Bool(&m.Open)
+	c.Bool(&m.Drain)
 }
 
 // Close shows the Readies of a quorum. A member that sees them seals the key, and answers with a Report.

@@ -182,7 +182,12 @@ func (m *Pong) Code(c *wire.Coder) { (*Ping)(m).Code(c) }
 // Barred says that the sender has passed over a leader of their section.
 type Barred struct {
 	Leader quorum.PublicKey
+	// Silent says that the sender only suspects that leader, until it answers.
+	Silent bool
 }
 
 // Code implements the canonical encoding.
-func (m *Barred) Code(c *wire.Coder) { m.Leader.Code(c) }
+func (m *Barred) Code(c *wire.Coder) {
+	m.Leader.Code(c)
+	c.Bool(&m.Silent)
+}

@@ -17,6 +17,8 @@ import (
 const (
 	// MaxChanges bounds the records that describe a Tree, to about 2 MB.
 	MaxChanges = 8192
+	// MaxTopNodes bounds the nodes that come with a Tree.
+	MaxTopNodes = 256
 	// MaxWants bounds the boxes that one Fetch asks about.
 	MaxWants = 1024
 )
@@ -29,6 +31,8 @@ type Tree struct {
 	Changes []merkle.Record
 	// Pieces are the evidence and messages behind the changes, if those are few. They save a Fetch.
 	Pieces []Piece
+	// Nodes are the top of a tree that has too many changes. They save most of a walk's round trips.
+	Nodes []merkle.Node
 }
 
 // Code implements the canonical encoding.
@@ -37,6 +41,7 @@ func (m *Tree) Code(c *wire.Coder) {
 	m.Base.Code(c)
 	wire.List(c, &m.Changes, MaxChanges)
 	wire.List(c, &m.Pieces, MaxWants)
+	wire.List(c, &m.Nodes, MaxTopNodes)
 }
 
 // Compare asks a peer for its state, once it has adopted the root of a key.

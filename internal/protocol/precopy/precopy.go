@@ -18,6 +18,8 @@
 // others just once, when it has compared that. An overloaded one would not wait for them, and tells them nothing
 // unasked.
 //
+// In a hot section more is in flight than the throttle allows members to differ by. So that is drained first: drain.go.
+//
 // An ordinary handover never gets to copying, which is in exchange.go. One that does goes on with it until the seal, open or not.
 package precopy
 
@@ -74,6 +76,8 @@ type Precopy struct {
 	Hurried bool
 	// Leader is that of the agreement's present round.
 	Leader chain.Contact
+	// Trip is the round trip to the leader for mail.
+	Trip time.Duration
 
 	env     *env.Env
 	repair  *repair.Repair
@@ -95,6 +99,7 @@ type Precopy struct {
 	absent       quorum.Seats
 	snapshot     *quorum.Hash // the leader's
 	snapshotCopy *repair.Copy // of that
+	drain        drain
 	exchange
 }
 
@@ -110,7 +115,10 @@ func (f *member) gone() bool { return f.quiet >= lateTicks }
 
 // New returns an idle one.
 func New(e *env.Env, r *repair.Repair, book *allowance.Book, section *atlas.Section) *Precopy {
-	return &Precopy{env: e, repair: r, book: book, section: section, own: peer.Level{Key: section.Ref}, members: make([]member, len(section.Roster))}
+	return &Precopy{
+		env: e, repair: r, book: book, section: section, drain: drain{env: e, book: book},
+		own: peer.Level{Key: section.Ref}, members: make([]member, len(section.Roster)),
+	}
 }
 
 // Start says that a handover is wanted. It may be called again and again.
@@ -142,6 +150,7 @@ func (p *Precopy) Stop() {
 func (p *Precopy) halt() {
 	p.phase = stopped
 	p.env.Stop(&p.timer)
+	p.drain.stop()
 	for i := range p.members {
 		p.repair.Copies.Stop(p.members[i].copy)
 	}
@@ -179,6 +188,9 @@ func (p *Precopy) Level(from quorum.PublicKey, m *peer.Level) {
 	if m.Stage >= min(f.Stage, peer.Copying) { // or else it was overtaken
 		f.Level, f.heard, f.quiet, p.dirty = *m, true, 0, true
 	}
+	if m.Drain && from == p.Leader.Key {
+		p.drain.begin(ticksPerTimeout * p.tickEvery())
+	}
 	if p.count(func(f *member) bool { return f.heard }) >= p.section.Roster.Witnesses() {
 		p.Start()
 	}
@@ -214,6 +226,11 @@ func (p *Precopy) Flush(absent quorum.Seats) (ticked bool) {
 func (p *Precopy) gather() {
 	heard, throttle := p.count(func(f *member) bool { return f.heard }), &p.book.Throttle
 	quorate, over := heard >= p.section.Roster.Quorum(), p.ticks >= lateTicks
+	if quorate {
+		if over := p.leadDrain(); !over {
+			return
+		}
+	}
 	if !throttle.Imposed() && (quorate || p.snapshot != nil && !over) {
 		throttle.Impose()
 	}
@@ -226,7 +243,7 @@ func (p *Precopy) gather() {
 		p.env.Stop(&p.timer)
 	}
 	nearer := !over && p.measure()
-	compared := p.far || p.own.Stage == peer.Near || p.ticks >= ticksPerTimeout
+	compared := p.far || p.own.Stage == peer.Near || p.ticks >= p.drain.patience()
 	switch {
 	case p.told == everyone:
 		if nearer {
@@ -314,13 +331,15 @@ func (p *Precopy) onlyLate() bool {
 }
 
 // openIf lets the member ask to close if something is true of all who are present.
-func (p *Precopy) openIf(inSync func(*member) bool) {
+func (p *Precopy) openIf(inSync func(*member) bool) { p.own.Open = p.own.Open || p.allPresent(inSync) }
+
+func (p *Precopy) allPresent(match func(*member) bool) bool {
 	for seat := range p.members {
-		if !p.absent.Has(seat) && !inSync(&p.members[seat]) {
-			return
+		if !p.absent.Has(seat) && !match(&p.members[seat]) {
+			return false
 		}
 	}
-	p.own.Open = true
+	return true
 }
 
 // excess weighs what this member holds beyond a tree, or returns more than a limit.

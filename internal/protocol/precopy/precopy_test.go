@@ -3,6 +3,7 @@ package precopy_test
 import (
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/protocol/allowance"
 	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/precopy"
@@ -97,5 +98,36 @@ func TestMembersThatOnlyClaimToCopyCannotHoldUpAHandover(t *testing.T) {
 	m.wait(8, lie, 1, 2, 3, 4, 5, 6)
 	if m.precopy.Holding() {
 		t.Error("the member still waits, though no mail has come")
+	}
+}
+
+func (m *member) heat() { m.Book.Intake.Add(m.Env.Now, 1, 4*allowance.Window) }
+
+func TestTheLeaderOfAHotSectionDrainsItOnceAllHaveTheFirstSnapshot(t *testing.T) {
+	m := newMember(t)
+	m.precopy.Leader = m.Env.Self
+	m.heat()
+	m.hear(peer.Level{}, 1, 2, 3, 4, 5)
+	if m.Book.Draining || m.Book.Throttle.Imposed() {
+		t.Fatal("mail is held up while a member is still copying")
+	}
+	if m.hear(peer.Level{}, 6); !m.Book.Draining || m.Book.Throttle.Imposed() {
+		t.Fatalf("draining is %v, and throttled is %v", m.Book.Draining, m.Book.Throttle.Imposed())
+	}
+	if m.wait(1, peer.Level{}); !m.Book.Throttle.Imposed() {
+		t.Error("the throttle does not follow")
+	}
+}
+
+func TestOnlyTheLeaderDrainsAMemberAndOnlyOnceForATimeout(t *testing.T) {
+	m := newMember(t)
+	if m.hear(peer.Level{Drain: true}, 2); m.Book.Draining {
+		t.Fatal("any member can stop mail")
+	}
+	if m.hear(peer.Level{Drain: true}, 1); !m.Book.Draining {
+		t.Fatal("the leader is not heeded")
+	}
+	if m.wait(1, peer.Level{Drain: true}, 1); m.Book.Draining {
+		t.Error("the leader keeps mail stopped")
 	}
 }

@@ -477,6 +477,7 @@ func (cs *Copies) Expand(tree *peer.Tree) {
 	if size < furnishBytes {
 		cs.furnished = peer.Tree{Root: tree.Root, Pieces: tree.Pieces}
 	}
+	cs.trees.AddBelow(tree.Root, tree.Nodes)
 	if _, present := cs.trees.Node(tree.Root); !present && !slices.ContainsFunc(tree.Changes, malformed) {
 		_, _ = cs.trees.Update(tree.Base, tree.Changes)
 	}

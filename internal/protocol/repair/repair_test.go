@@ -143,6 +143,27 @@ func TestASurveyEndsOnlyWithEnoughMembersAndHasAllTheirMail(t *testing.T) {
 	}
 }
 
+func TestALargeBodyKeepsNoOtherFromGoingWithATree(t *testing.T) {
+	m := section(t)[0]
+	sender := quorum.NewSecret([32]byte{1})
+	record := &stream.Record{Summary: stream.Summary{Stream: mail.Stream{Sender: sender.Public()}}}
+	var large mail.Message
+	large, record.Head = mail.NewMessage(m.Net, sender, record.Stream, mail.Position{}, make([]byte, mail.MaxPayload))
+	m.ledger.Stage(record, record.Head, []mail.Message{large})
+	m.ledger.Set(record.Slot(), record)
+	small := stream.SlotOf(mail.Outbox, m.put(mail.Outbox, 2))
+	root, err := m.repair.States.Commit(address.Prefix{})
+	pieces := m.repair.States.Furnish(root, m.Atlas.Own().Root).Pieces
+	if err != nil || len(pieces) != 2 {
+		t.Fatalf("%d pieces, %v", len(pieces), err)
+	}
+	for _, piece := range pieces {
+		if hasBody := len(piece.Messages) > 0; hasBody != (piece.Slot == small) {
+			t.Errorf("box %x comes with %d messages", piece.Slot, len(piece.Messages))
+		}
+	}
+}
+
 func TestANewRootStopsEveryCopy(t *testing.T) {
 	members := section(t)
 	copier, source := members[0], members[1]

@@ -20,6 +20,9 @@ import (
 // trip.
 const furnishBytes = 48 << 10
 
+// largeRun is the size from which one box's messages do not go with a tree.
+const largeRun = furnishBytes / 2
+
 // States computes trees of a section's state from those that the node holds. It sends nothing.
 type States struct {
 	*view
@@ -106,7 +109,11 @@ func (s *States) Describe(root, base quorum.Hash, limit int) peer.Tree {
 	return peer.Tree{Root: root, Base: base, Changes: changes}
 }
 
-// Furnish is Describe with all that a holder of the base would have to fetch, if that is little.
+// Top returns the nodes of a tree that a peer would take the most round trips to reach.
+func (s *States) Top(root quorum.Hash) []merkle.Node { return s.trees.Largest(root, peer.MaxTopNodes) }
+
+// Furnish is Describe with all that a holder of the base would have to fetch, if that is little. A run that is too
+// large by itself is left out, since most members have it from its round.
 func (s *States) Furnish(root, base quorum.Hash) peer.Tree {
 	tree, room := s.Describe(root, base, peer.MaxChanges), furnishBytes
 	for _, change := range tree.Changes {
@@ -117,13 +124,16 @@ func (s *States) Furnish(root, base quorum.Hash) peer.Tree {
 		value, _ := s.trees.Get(base, change.Key)
 		from, _ := stream.ParseRecord(change.Key, value)
 		piece := peer.Piece{Slot: to.Slot()}
+		piece.Messages = s.ledger.Bodies.Page(piece.Slot, to.Head, max(from.Head.Number, to.Released.Number), largeRun)
+		if weight(&piece) >= largeRun {
+			piece.Messages = nil
+		}
 		if to.Attested() != from.Attested() {
 			piece.Evidence = s.ledger.Records.Evidence(piece.Slot, to.Attested(), false)
 		}
 		if to.Certified != from.Certified {
 			piece.Certificate = s.ledger.Records.Certificate(piece.Slot, to.Certified)
 		}
-		piece.Messages = s.ledger.Bodies.Page(piece.Slot, to.Head, max(from.Head.Number, to.Released.Number), room)
 		if room -= weight(&piece); room <= 0 || len(tree.Pieces) == peer.MaxWants {
 			tree.Pieces = nil // some would save no round trip
 			break
