@@ -82,9 +82,8 @@ func TestFlat(t *testing.T) {
 	}
 	const length = time.Minute
 	// A floor is nine tenths of the best 30 s so far. Raise it when goodput rises.
-	// The checks of ranks have cost more than one floor allows. That miss is expected, down to excused.
-	type machine struct{ packet, floor, excused float64 }
-	for name, c := range map[string]machine{"loopback": {0, 219, 164}, "packets": {350, 45, 45}} {
+	type machine struct{ packet, floor float64 }
+	for name, c := range map[string]machine{"loopback": {0, 219}, "packets": {350, 100}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := workloadtest.Shipped(t, "collapse-flat")
@@ -92,12 +91,8 @@ func TestFlat(t *testing.T) {
 			summary, err := sim.RunWorkload(t.Context(), w, sim.Rig{Cores: 2, ClientCores: 2, Until: length})
 			worst, best := gate.Goodput(merge(t, summary, err), length)
 			t.Logf("%.0f receipts a second in the worst 30 s, and %.0f in the best", worst, best)
-			low := knownbug.If(best < c.floor, "GATE FAILED: goodput has fallen under its floor of %.0f", c.floor)
-			switch {
-			case best < c.excused:
-				t.Error(low)
-			case c.excused < c.floor:
-				knownbug.Expect(t, "CR1", "under its floor", low)
+			if best < c.floor {
+				t.Errorf("GATE FAILED: goodput has fallen under its floor of %.0f", c.floor)
 			}
 			uneven := knownbug.If(worst <= 0.9*best, "GATE FAILED: the worst 30 s are not within a tenth of the best")
 			knownbug.Expect(t, "CR1", "the worst 30 s", uneven)
