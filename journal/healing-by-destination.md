@@ -61,6 +61,27 @@ The simulator ran the stand-in on `vm2` for a minute, with its steady churn and 
 So the excuses by themselves gain about what the middle column does: 4.4 of the 10.8 extra cores. The leader's share is another 2.3: it sends no wide questions behind a cut, and the members take no early turns there.
 What is left is about the price of the backlog's receipts.
 
+| Further runs of what was built | Before | Built |
+|---|---|---|
+| 25 machines: cores in the 10 s after the healing, over those without a fault | 34% more | 14% more |
+| 300 machines, likewise. They have 22% more receipts then. | 77% more, at 252d2197 | 31% more |
+| 300 machines: the busiest, then | Full for 20 s | 64% |
+| 300 machines: the last receipt after the healing (s) | About 14 | About 5 |
+| 200 real processes with a quarter cut off: cores after the healing, and 1.3 before | 1.88 | 1.55 |
+| The same: the slowest receipt (s), of which 20 are the cut | 22.2 | 21.3 |
+
+The two runs of 25 and of 300 had their cuts at different times. Two later changes were measured on 64 machines:
+
+| Change | In the 10 s after the healing |
+|---|---|
+| The backlog's releases ride with other frames. | 1,500 frames a second carry only releases, where about 2,100 did. Those two runs differ in more than this. |
+| A member that coordinates behind a cut sends no wide question once its own turn has been excused. | Ends of handshakes fell from 1,807 a second to 1,138, and cores from 25.0 to 24.1. |
+
+**What is left.** A source's first stuck message is neglected after 5 s, and the first excuse comes after about 8 s. So each source still has about ten turns at it, which send most of the outage's wide questions.
+Probing after *T*, and not after the coordinator's first timeout of up to 3 s, should save half of those. It has not been tried.
+
+**Sections that are themselves cut in two gain nothing,** since no neighbour finds them dark, and they cannot sign. [CR1](bugs/CR1.md) and [CA1](bugs/CA1.md) have the tries for those.
+
 ## The first design
 
 *T* is the timeout, which is 1 s on calm machines. S is the source, D the destination, and N any neighbour of D.

@@ -21,7 +21,25 @@ What is left is the stall on very small machines, and the sag while many section
 | A client whose section is silent gives its question to a further member once a minute, and not every 7 s | 115 | Calls that a power cut has swallowed look the same, so mail could wait for a minute after any outage. |
 | Both, and loaded coordinators repeat a proposal a third as often | 53 | Likewise. |
 
-**Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` is expected to be uneven, and without a price for packets to miss its floor of 219 a second: [the checks of ranks](HG87.md) leave 182. Under 164 it fails. `make tipping` passes at 80 messages a second, and is excused only above 72. `workloads/busy-triggers.json` shows the sag, and [a busy section that loses half of its nodes](../cost-of-churn.md#a-run-that-still-fails) misses the 30 s.
+Later tries kept a section without a quorum quiet, once messages no longer polled. [The patch](../healing-quiet-sections.patch) switches them by environment variables. Each row has three seeds.
+
+| Try | Receipts |
+|---|---|
+| None, in the first 50 s | 0, 0, 0 |
+| A member that hears no quorum takes nothing over, and only the leader repeats a proposal to suspected peers. Polls spare those too, and an isolated node names nobody as missing. | 0, 0, 238 |
+| That, and a client's refresh turns to further nodes ever more slowly | 118, 227, 146 |
+| The second row, and a client believes a `Busy` for 30 s longer | 9, 254, 8 |
+| Only that longer belief | 0, 275, 242 |
+| All those, and loaded nodes repeat one probe in a timeout | 15, 298, 289 |
+
+None is reliable, so none was kept. The healing's 500 new connections take the whole machine for 12 s. If the cut was quiet, the clients hold no `Busy` then, and each has calls open at 11 members.
+One late ping makes a client doubt all of those, so 300 clients make 5,000 calls and 500 connections in 10 s. That doubt is their defence against a power cut.
+A signed word for "no quorum" would keep the calls few. But a client whose one call is with a liar would then miss the 30 s after the healing.
+
+In `make flat` only the start is uneven. With a price for packets the first 10 s bring no receipt: about 95 members take over their own calls in the first 4 s, before they have felt any lag, and each runs a round.
+Staggering the takeovers would slow the recovery from a dead leader, and has not been tried.
+
+**Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` is expected to be uneven: its worst and best 30 s give 199 and 229 receipts a second, and 43 and 132 with a price for packets. `make tipping` passes at 80 messages a second, and is excused only above 72. `workloads/busy-triggers.json` shows the sag, and [a busy section that loses half of its nodes](../cost-of-churn.md#a-run-that-still-fails) misses the 30 s.
 
 **Cost.** None.
 
