@@ -111,4 +111,8 @@ A POST still takes three receipts' time. No further format would shorten that:
 The claim cannot overlap the message. If the message arrives and the claim is lost with the gateway, nothing in the network names the key, and a copy sends it again.
 The claim itself takes two rounds, an outbox's and an inbox's, where one would do if members kept registers that a client writes directly.
 
-The simulator does not run the log yet. `internal/protocol/keylog` has the pages, the set of keys and a copy's decisions, without I/O or a clock. The order of the steps, the writers and the cleaning are still blocking code in `internal/gateway`.
+`internal/protocol/keylog` has the pages, the set of keys and a copy's decisions, without I/O or a clock. One seed in four of `sim --users` runs two or three copies over real clients and nodes, and replaces them at random.
+The simulator has a driver of its own for the three steps. The gateway's driver, with its writers, its cleaning and its answer to a rollback, is still blocking code, which only the gateway's model test runs.
+
+With [one record for each message](sent-records.md), the outcome's sync runs beside the log's third write, and not before it. That shortens no round trip.
+On loopback, on three busy cores, the median POST took 69 ms before and 103 ms after, where a command's receipt took 31 and 26 ms. Those are single runs, and the Go client's own median moved from 133 to 77 ms between them. So a POST is still about three receipts.

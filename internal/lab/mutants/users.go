@@ -21,6 +21,18 @@ func userMutants() []mutant {
 		"	if s.identity.Holds {", "	if false {",
 		users, "never released",
 	}, {
+		"users: a message that a node has seen is withdrawn", core + "hold.go",
+		">= in.Stream.doubtful()", ">= 0",
+		users, "though a node had seen it",
+	}, {
+		"users: a withdrawn message keeps a pending record", "internal/protocol/sent/changes.go",
+		"l.Annex(r, Draft) == nil {", "false {",
+		users, "record",
+	}, {
+		"users: a gateway's copy takes another's claim for its own", "internal/protocol/keylog/replica.go",
+		"stage != Spent && e.Salt == o.Salt", "stage != Spent && e.Salt > 0",
+		simulated("TestCopiesOfAGateway"), "has made a second message",
+	}, {
 		"users: a discard takes every sender's mail", core + "mailbox.go",
 		" && in.Which(unread)", "",
 		users, "P3 at",

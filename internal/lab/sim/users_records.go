@@ -137,6 +137,10 @@ func (sd *sessionSender) checkRestored() {
 		if r.State != sent.Pending {
 			return
 		}
+		if r.Opening == nil {
+			d.w.fail(Durable, "%s has a pending record without a message", d.name)
+			return
+		}
 		if l := d.letters[r.Opening.Salt]; !restored[l] || r.Number != l.number {
 			d.w.fail(Durable, "%v has a pending record, and does not go on", l)
 		}
@@ -153,7 +157,10 @@ func (sd *sessionSender) checkRestored() {
 func (d *userDevice) checkRecords() {
 	recorded := map[*userLetter]bool{}
 	d.eachRecord(func(ledger *sent.Ledger, r *sent.Record) {
-		if r.State == sent.Withdrawn {
+		if r.Opening == nil {
+			if r.State != sent.Withdrawn {
+				d.w.fail(Durable, "%s has a record without a message, which says %v", d.name, r.State)
+			}
 			return
 		}
 		l := d.letters[r.Opening.Salt]
