@@ -9,9 +9,10 @@ import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
 import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, Ref, verifyReceiptFile } from "../src/index.js";
 import { seal } from "../src/identity.js";
-import { Message, Place, positionOf, start } from "../src/mail.js";
+import { Place, positionOf, start } from "../src/mail.js";
 import { addressOf, contains } from "../src/prefix.js";
 import { Section } from "../src/section.js";
+import { Saved } from "../src/saved.js";
 import { memoryStore, sortable } from "../src/store.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
@@ -74,7 +75,7 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
       const [data, place] = [new TextEncoder().encode(text), { stream, position: after }];
       const unsigned = { stream, after, salt: 0n, payload: await seal(network.id, place, to.key, data, from.postSeed(network.id, to.address, 0n)) };
       after = positionOf(network.id, unsigned);
-      await store.put(`message-${to.address}${stream.nonce}-${sortable(at)}`, encode(Message, { ...unsigned, signature: from.sign(after.hash) }));
+      await store.put(`message-${to.address}${stream.nonce}-${sortable(at)}`, encode(Saved, [{ ...unsigned, signature: from.sign(after.hash) }]));
     }
     return store;
   }
