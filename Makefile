@@ -174,7 +174,7 @@ devices: ## Run examples/devices with 2,000 devices, and measure their gateway (
 
 interfaces: clients/typescript/node_modules ## Time sending, reading and workers through each client, the commands and the gateway (20 minutes); ONLY=name picks some
 	cd clients/typescript && npm run build
-	go test -timeout 0 -run '^$$' -bench '(Interfaces|Workers)/$(ONLY)' -benchtime 1x ./internal/livetest
+	go test -timeout 0 -run '^$$' -bench '(Interfaces|Workers|Recipients)/$(ONLY)' -benchtime 1x ./internal/livetest
 
 full-disks: ## Fill small file systems under real nodes, and stall one (4 minutes, root)
 	$(SUDO) env PATH="$$PATH" go test -v ./internal/livetest -mounts -run 'FillsEveryDisk|FillsTheDisks|DeviceStalls'

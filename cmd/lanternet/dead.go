@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func deadCommand(a *app) *cobra.Command {
 	f.BoolVar(&d.retryAll, "retry-all", false, "put all jobs back in the queue")
 	f.StringArrayVar(&d.remove, "remove", nil, "drop the job with this `ID` for good; may be repeated")
 	f.BoolVar(&d.empty, "empty", false, "drop all jobs for good")
-	f.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait without progress, or 0 for no limit")
+	f.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait without progress")
 	cmd.MarkFlagsMutuallyExclusive("content", "retry", "retry-all", "remove", "empty")
 	cmd.ValidArgsFunction = d.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -58,6 +59,8 @@ func deadCommand(a *app) *cobra.Command {
 				return fail(exitUsage, fmt.Errorf("%q is not a job's ID: %w", text, err), "`lanternet dead` lists them")
 			}
 		}
+		slices.SortFunc(ids, func(a, b quorum.Hash) int { return bytes.Compare(a[:], b[:]) })
+		ids = slices.Compact(ids)
 		ctx, stop := interruptible(cmd)
 		defer stop()
 		if d.timeout > 0 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ input. Each of a sender's groups keeps its order, and groups run side by side. S
 If the command exits with 0, the job is done. With 65 it goes to the dead list at
 once, as does a job whose deadline has passed: see "lanternet dead". Otherwise it is
 tried again, and the rest of its group waits. A job can run again after a crash.
+If this program is killed, the next one waits for the commands that it has left
+running, except on Windows. A command that cannot be started costs no attempt.
 
 The command's environment has LANTERNET_JOB_ID, _FROM, _FROM_NAME, _GROUP, _ATTEMPT,
 _NAME and _TYPE. Anyone can send to an identity, so have it check the sender.
@@ -38,6 +41,9 @@ standard error.`
 // exitBadJob is EX_DATAERR of sysexits.h.
 const exitBadJob = 65
 
+// signalTime is how long a command that a signal has ended is not blamed for that.
+const signalTime = 200 * time.Millisecond
+
 var errLapsed = errors.New("its deadline has passed")
 
 type workRun struct {
@@ -45,8 +51,10 @@ type workRun struct {
 	config  client.WorkConfig
 	delay   time.Duration
 	command []string
-	inputs  string     // the directory of the running commands' inputs
+	inputs  jobInputs
 	output  sync.Mutex // guards stdout
+	// The commands write to these themselves. A pipe would hold a job up for as long as a child of its command lived.
+	out, errOut io.Writer
 }
 
 // attemptsFlag is for the commands that run a work queue.
@@ -60,7 +68,7 @@ func workCommand(a *app) *cobra.Command {
 		Use: "work [NAME] -- COMMAND [ARG...]", Short: "Run a command for each message, as a work queue", Long: workHelp,
 		Example: "  lanternet work bob --workers 8 -- ./resize.sh",
 	}
-	w := &workRun{recvRun: recvRun{home: a.newHome(cmd)}}
+	w := &workRun{recvRun: recvRun{home: a.newHome(cmd), cannotSalvage: true}}
 	w.nodeFlags(cmd)
 	f := cmd.Flags()
 	f.IntVar(&w.config.Workers, "workers", 1, "`number` of jobs that run at once")
@@ -77,7 +85,10 @@ func workCommand(a *app) *cobra.Command {
 			return fail(exitUsage, errors.New("give at most one name, and then -- and a command"),
 				"as in `lanternet work bob -- ./job.sh`")
 		}
-		w.command = args[names:]
+		w.command, w.out, w.errOut = args[names:], w.stdout, w.stderr
+		if w.json {
+			w.out = w.stderr
+		}
 		if err := w.check(); err != nil {
 			return err
 		}
@@ -103,10 +114,11 @@ func (w *workRun) check() error {
 }
 
 func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq2[client.Letter, error]) error {
-	w.inputs = filepath.Join(w.state, "inputs")
-	_ = os.RemoveAll(w.inputs) // of a run that was killed; they only take room
-	if err := rawio.MakeDir(w.inputs, 0o700); err != nil {
-		return err
+	w.inputs = jobInputs(filepath.Join(w.state, "inputs"))
+	done := w.meanwhile("waiting for the commands that an earlier run has left running")
+	err := w.inputs.reclaim(ctx)
+	if done(); err != nil {
+		return w.ended(ctx, err)
 	}
 	queue, err := client.NewWorkQueue(c, w.config)
 	if err != nil {
@@ -142,6 +154,8 @@ func (w *workRun) attempt(c *client.Client, job *client.Job) error {
 	switch {
 	case err == nil:
 		return w.answer(ctx, c, &job.Letter, confirms)
+	case errors.Is(err, client.ErrNotAttempted):
+		return err
 	case errors.Is(err, errLapsed), exited && exit.ExitCode() == exitBadJob:
 		now, cancel := context.WithTimeout(ctx, 0) // the worker is free while the job's copy is on its way
 		defer cancel()
@@ -150,32 +164,81 @@ func (w *workRun) attempt(c *client.Client, job *client.Job) error {
 	return job.GiveBack(w.delay, err)
 }
 
-// execute gives the command a file, and not a pipe, so that it never takes a part of the content for the whole.
+// execute runs the command for a job.
 func (w *workRun) execute(job *client.Job) error {
-	input, err := rawio.CreateTemp(w.inputs, "")
+	ctx := job.Context()
+	input, err := w.inputs.create(job.Content())
 	if err != nil {
-		return errors.Join(err, client.ErrNotAttempted)
+		return fmt.Errorf("%w; %w", err, client.ErrNotAttempted)
 	}
-	defer os.Remove(input.Name())
-	defer input.Close()
-	if _, err = io.Copy(input, job.Content()); err == nil {
-		_, err = input.Seek(0, io.SeekStart)
-	}
-	if err != nil {
-		return errors.Join(err, client.ErrNotAttempted)
-	}
-	cmd := exec.CommandContext(job.Context(), w.command[0], w.command[1:]...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = input, w.stdout, w.stderr, os.Environ()
-	if w.json {
-		cmd.Stdout = w.stderr
-	}
+	defer func() {
+		if _ = input.Close(); ctx.Err() == nil { // otherwise the command was killed, and its children may be at work
+			_ = os.Remove(input.Name()) // or the next run does
+		}
+	}()
+	cmd := exec.CommandContext(ctx, w.command[0], w.command[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = input, w.out, w.errOut, os.Environ()
 	for name, value := range map[string]string{
 		"ID": job.ID().String(), "FROM": job.From.String(), "GROUP": job.Group, "ATTEMPT": strconv.Itoa(job.Attempt),
 		"FROM_NAME": w.names[job.From.Address()], "NAME": job.Name, "TYPE": job.Type,
 	} {
 		cmd.Env = append(cmd.Env, "LANTERNET_JOB_"+name+"="+strings.ReplaceAll(value, "\x00", "\uFFFD"))
 	}
-	return cmd.Run()
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("%w; %w", err, client.ErrNotAttempted)
+	}
+	err = cmd.Wait()
+	if code := cmd.ProcessState.ExitCode(); code < 0 || code > 128 { // a Ctrl-C may have reached the command first
+		select {
+		case <-ctx.Done():
+		case <-time.After(signalTime):
+		}
+	}
+	return err
+}
+
+// jobInputs is the directory of the running commands' inputs. An input is a file, and not a pipe, so that no command
+// takes a part of the content for the whole. It is locked for as long as any process has it open.
+type jobInputs string
+
+func (dir jobInputs) create(content io.Reader) (*os.File, error) {
+	input, err := rawio.CreateTemp(string(dir), "")
+	if err != nil {
+		return nil, err
+	}
+	if _, err = io.Copy(input, content); err == nil {
+		_, err = input.Seek(0, io.SeekStart)
+	}
+	if err = cmp.Or(err, rawio.TryLock(input, rawio.Exclusive)); err != nil {
+		return nil, errors.Join(err, input.Close(), os.Remove(input.Name()))
+	}
+	return input, nil
+}
+
+// reclaim waits until no command of an earlier run has its input, or a job would run beside itself.
+func (dir jobInputs) reclaim(ctx context.Context) error {
+	left, _ := os.ReadDir(string(dir)) // with no directory there are none
+	for _, entry := range left {
+		path := filepath.Join(string(dir), entry.Name())
+		for isLocked(path) {
+			select {
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			case <-time.After(lookEvery):
+			}
+		}
+		_ = os.Remove(path) // which only saves room
+	}
+	return rawio.MakeDir(string(dir), 0o700)
+}
+
+func isLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(rawio.TryLock(file, rawio.Shared), rawio.ErrLocked)
 }
 
 // tell reports an attempt's result.

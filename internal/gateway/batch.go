@@ -67,6 +67,9 @@ func (b *batched) record(large bodies) (r *record, err error) {
 		err := fmt.Errorf("in a batch a message has at most %d bytes", client.MaxPlaintext)
 		return nil, problem{err, http.StatusRequestEntityTooLarge}
 	}
+	if b.Group != nil && *b.Group == "" {
+		return nil, errEmptyGroup
+	}
 	var found bool
 	envelope := &mail.Envelope{
 		Type: given(b.Type, &found), Name: given(b.Name, &found), Answers: given(b.Answers, &found),

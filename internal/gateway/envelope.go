@@ -28,12 +28,17 @@ import (
 // envelopeParameters each give a message an envelope, with which its content may be a whole file.
 var envelopeParameters = []string{"type", "name", "answers", "deadline", "confirm", "group"}
 
+var errEmptyGroup = badRequest("the group is empty: give it a name, or leave it out")
+
 // readEnvelope returns the envelope that a query asks for, or nil.
 func readEnvelope(query url.Values) (e *mail.Envelope, err error) {
 	if !slices.ContainsFunc(envelopeParameters, query.Has) {
 		return nil, nil
 	}
 	e = &mail.Envelope{Type: restorePlus(query.Get("type")), Name: query.Get("name"), Group: query.Get("group")}
+	if query.Has("group") && e.Group == "" {
+		return nil, errEmptyGroup
+	}
 	if query.Has("answers") && e.Answers.UnmarshalText([]byte(query.Get("answers"))) != nil {
 		return nil, badRequest("answers is not the ID of a message, which has 64 hexadecimal digits")
 	}

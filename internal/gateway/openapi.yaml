@@ -94,7 +94,7 @@ paths:
         - {name: answers, in: query, description: The message that this answers., schema: {$ref: "#/components/schemas/Hash"}}
         - {name: deadline, in: query, description: When the message lapses., schema: {type: string, format: date-time}}
         - {name: confirm, in: query, description: Asks for the recipient's confirmation., schema: {type: boolean}}
-        - {name: group, in: query, description: "The recipient's workers keep the order only within a group.", schema: {type: string, maxLength: 128}}
+        - {name: group, in: query, description: "The recipient's workers keep the order only within a group.", schema: {type: string, minLength: 1, maxLength: 128}}
       requestBody:
         description: >-
           The content, of up to 65,484 bytes once a Content-Encoding of gzip or deflate is undone, or of up to 64 MiB with
@@ -137,7 +137,7 @@ paths:
                   answers: {$ref: "#/components/schemas/Hash"}
                   deadline: {type: string, format: date-time}
                   confirm: {type: boolean}
-                  group: {type: string, maxLength: 128}
+                  group: {type: string, minLength: 1, maxLength: 128}
       responses:
         "200":
           description: For each message in turn, the status and the answer that a single POST would have had.

@@ -182,6 +182,7 @@ func TestAMalformedBatchSendsNothing(t *testing.T) {
 		batchOf(good, `"key":"b","to":"bob","text":""`):     "message 2: to",
 		batchOf(good, `"key":"b",BOB,"text":"","ttl":1`):    "unknown field",
 		batchOf(good, `"key":"b",BOB,"text":"`+"caf\xe9\""): "UTF-8",
+		batchOf(good, `"key":"b",BOB,"text":"","group":""`): "the group is empty",
 		batchOf(good) + "[]":                                "does not end",
 		strings.TrimSuffix(batchOf(good), "]"):              "does not end",
 		"{}":                                                "not a JSON array",

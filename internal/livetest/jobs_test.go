@@ -1,8 +1,10 @@
 package livetest
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -83,9 +85,14 @@ func (l *live) confirmed(sender *client.Client) map[quorum.Hash]bool {
 
 func TestAWorkQueue(t *testing.T) {
 	t.Parallel()
-	l := fourNodesUnderLimit(t, 4096)
-	t.Run("AtAGatewayThatIsKilled", func(t *testing.T) { killedQueue(&live{T: t, bin: l.bin, ctx: l.ctx, dir: l.dir, net: l.net}) })
-	t.Run("ByCommands", func(t *testing.T) { queueByCommands(&live{T: t, bin: l.bin, ctx: l.ctx, dir: l.dir, net: l.net}) })
+	shared := fourNodesUnderLimit(t, 4096)
+	for name, test := range map[string]func(*live){
+		"AtAGatewayThatIsKilled": killedQueue, "ByCommands": queueByCommands, "WhoseCommandsMisbehave": queueOfOddCommands,
+	} {
+		t.Run(name, func(t *testing.T) {
+			test(&live{T: t, bin: shared.bin, ctx: shared.ctx, dir: t.TempDir(), net: shared.net})
+		})
+	}
 }
 
 func killedQueue(l *live) {
@@ -206,5 +213,37 @@ func queueByCommands(l *live) {
 	l.lanternet(0, "", "dead", "carol", "--empty")
 	if dead, _ = l.lanternet(0, "", "dead", "carol"); dead != "" {
 		l.Errorf("the empty list has %q", dead)
+	}
+}
+
+func queueOfOddCommands(l *live) {
+	l.name("dave", "0")
+	l.lanternet(2, "", "send", "dave", "--group", "", "x")
+	l.lanternet(0, "", "send", "dave", "--group", "g", "x")
+	l.check(os.WriteFile(filepath.Join(l.dir, "broken"), []byte("#!/no/such/interpreter\n"), 0o700))
+	_, complaint := l.lanternet(1, "", "work", "dave", "--drain", "--attempts", "1", "--timeout", "1s", "--", "./broken")
+	if strings.Contains(complaint, "salvage") {
+		l.Errorf("the hint names a flag that the command lacks: %s", complaint)
+	}
+
+	const slow = `echo began >> log; until [ -e go ]; do sleep 0.05; done; echo ended >> log`
+	killed, log := l.command("lanternet", "work", "dave", "--", "sh", "-c", slow), filepath.Join(l.dir, "log")
+	l.check(killed.Start())
+	release := func() { l.check(os.WriteFile(filepath.Join(l.dir, "go"), nil, 0o600)) }
+	defer release()
+	for _, err := os.Stat(log); err != nil && l.ctx.Err() == nil; _, err = os.Stat(log) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	_, _ = killed.Process.Kill(), killed.Wait()
+	// This command leaves a child that has its output, until the job is known to be done.
+	const again = `echo again $LANTERNET_JOB_ATTEMPT >> log; (while [ -e go ]; do sleep 0.05; done) &`
+	next := l.command("lanternet", "work", "dave", "--drain", "--json", "--", "sh", "-c", again)
+	notes, err := next.StderrPipe()
+	l.check(errors.Join(err, next.Start()))
+	l.hear(bufio.NewScanner(notes), "left running")
+	release()
+	l.check(next.Wait())
+	if had, _ := os.ReadFile(log); string(had) != "began\nended\nagain 2\n" {
+		l.Errorf("the commands have written %q", had)
 	}
 }

@@ -71,7 +71,7 @@ const maxGroup = 128;
 
 function checkedGroup(group: string): string {
   const sound = typeof group === "string" && group !== "" && !group.includes("\0") && utf8(group).length <= maxGroup;
-  must(sound && strict.decode(utf8(group)) === group, `a group is at most ${maxGroup} bytes of text without NUL`);
+  must(sound && strict.decode(utf8(group)) === group, `a group is 1 to ${maxGroup} bytes of text without NUL`);
   return group;
 }
 
@@ -98,10 +98,10 @@ export const Envelope: Codec<Envelope> = {
     return envelope;
   },
   write(to, envelope) {
-    const { confirm, group = "", origin } = envelope;
-    const flags = (confirm ? asksConfirmation : 0) + (group === "" ? 0 : hasGroup) + (origin ? hasOrigin : 0);
+    const { confirm, group, origin } = envelope;
+    const flags = (confirm ? asksConfirmation : 0) + (group === undefined ? 0 : hasGroup) + (origin ? hasOrigin : 0);
     Flagged.write(to, { ...envelope, flags });
-    if (group !== "") Group.write(to, group);
+    if (group !== undefined) Group.write(to, group);
     if (origin) Origin.write(to, origin);
   },
 };

@@ -2,6 +2,7 @@
 //
 //   NETWORK STORE SEED send TO    for each line of input: sends so many small messages, or else that file
 //   NETWORK STORE SEED read N     reads so many letters
+//   NETWORK STORE SEED many A,B   sends a small message to each
 //   NETWORK STORE SEED work N,MS  has N workers empty the mailbox, and take so long for each job
 
 import { openAsBlob } from "node:fs";
@@ -24,6 +25,9 @@ if (action === "send") {
     else await client.post(argument, await openAsBlob(line), { name: "file" });
     console.log("sent");
   }
+} else if (action === "many") {
+  await Promise.all(argument.split(",").map((to) => client.send(to, "x".repeat(100))));
+  console.log("sent");
 } else if (action === "work") {
   const [workers = 1, pause = 0] = argument.split(",").map(Number);
   await client.work(async () => (pause && (await sleep(pause)), console.log("done")), { workers, untilEmpty: true });

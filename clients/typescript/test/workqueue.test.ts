@@ -117,7 +117,9 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
   test("a discard ends its sender's jobs, and bad options are refused", async (t) => {
     const bob = await open(t);
     await assert.rejects(bob.work(() => {}, { workers: 0 }), /whole numbers/);
-    await assert.rejects(bob.post(bob.identity.toString(), "x", { group: "x".repeat(129) }), /a group is at most/);
+    for (const group of ["", "x".repeat(129)]) {
+      await assert.rejects(bob.post(bob.identity.toString(), "x", { group }), /a group is 1 to 128/);
+    }
     await post(t, bob.identity, "a1", "a2", "b1");
     const had: string[] = [];
     await bob.work(async (job) => {

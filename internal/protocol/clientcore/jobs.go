@@ -23,8 +23,10 @@ const (
 	MaxDelay = 24 * time.Hour
 	// Backoff is the Failure.Delay that doubles with each failure.
 	Backoff time.Duration = -1
-	// FirstBackoff and LastBackoff bound that.
-	FirstBackoff, LastBackoff = 100 * time.Millisecond, 30 * time.Second
+	// FirstBackoff is the shortest of those.
+	FirstBackoff = 100 * time.Millisecond
+	// LastBackoff is the longest.
+	LastBackoff = 30 * time.Second
 	// JobOverhead is about what a job takes of memory besides its content.
 	JobOverhead = 512
 
