@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,9 +42,13 @@ func (d DeadList) add(ctx context.Context, job *Letter, attempts int, reason str
 		Bare: job.Origin.Bare || job.Envelope == mail.Envelope{}, Clear: !job.Encrypted,
 	}
 	sending, err := d.c.Post(ctx, d.identity(), e, job.Content())
-	if err == nil {
-		_, err = sending.Delivered(ctx)
+	if err != nil {
+		return err
 	}
+	if _, err := sending.Accepted(ctx); errors.Is(err, mail.ErrMailboxFull) {
+		d.c.config.Log.Warn("the dead list is full, and a job's group waits until it is emptied or retried", "id", job.ID())
+	}
+	_, err = sending.Delivered(ctx)
 	return err
 }
 
@@ -234,23 +239,21 @@ func (d DeadList) remove(ctx context.Context, r *deadReading, jobs []*Letter) er
 		ids[i] = job.ID()
 	}
 	removal, acks := r.Remove(ids)
-	if len(removal) > 0 {
-		sending, err := d.c.Post(ctx, d.identity(), mail.Envelope{Type: mail.RemovalType}, bytes.NewReader(removal))
-		if err == nil {
-			_, err = sending.Delivered(ctx)
-		}
-		if err != nil {
-			return fmt.Errorf("writing to the dead list, which a full list needs for all but its oldest jobs: %w", err)
-		}
-	}
 	letters := make([]Letter, len(acks))
 	for i, letter := range acks {
 		letters[i] = *letter
 	}
-	if err := r.reader.Ack(letters...); err != nil {
+	if err := cmp.Or(r.reader.Ack(letters...), r.reader.Flush(ctx)); err != nil || len(removal) == 0 {
 		return err
 	}
-	return r.reader.Flush(ctx)
+	sending, err := d.c.Post(ctx, d.identity(), mail.Envelope{Type: mail.RemovalType}, bytes.NewReader(removal))
+	if err == nil {
+		_, err = sending.Delivered(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("writing to the dead list; from a full one, take the oldest jobs first: %w", err)
+	}
+	return nil
 }
 
 // Empty drops all dead jobs for good.

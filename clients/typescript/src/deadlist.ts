@@ -75,12 +75,13 @@ class Reading {
     return chosen;
   }
 
-  /** Takes jobs off the list. It returns the copies that a removal must name, and then the letter to acknowledge. */
+  /** Takes jobs off the list. It returns the copies that a removal must name, and the letter to acknowledge. */
   remove(jobs: DeadJob[]): { named: Hex[]; last: Mail | undefined } {
     const ids = new Set(jobs.map(({ id }) => id));
     const removed = new Set([...this.copies].filter(([, job]) => ids.has(job.id)).map(([copy]) => copy));
     for (const copy of removed) this.copies.delete(copy);
-    const stays = this.letters.findIndex(({ id }) => this.copies.has(id));
+    const latest = new Set<DeadJob | undefined>(this.jobs());
+    const stays = this.letters.findIndex(({ id }) => latest.has(this.copies.get(id)));
     const prefix = this.letters.splice(0, stays < 0 ? this.letters.length : stays);
     return { named: this.letters.map(({ id }) => id).filter((id) => removed.has(id)), last: prefix.at(-1) };
   }
@@ -163,8 +164,8 @@ export class DeadList {
 
   private async drop(reading: Reading, reader: Client, jobs: DeadJob[]): Promise<void> {
     const { named, last } = reading.remove(jobs);
-    if (named.length > 0) await this.post(reader.identity, { ...blank, type: removalType }, hex.decode(named.join("")));
     await last?.acknowledge();
     await reader.flush();
+    if (named.length > 0) await this.post(reader.identity, { ...blank, type: removalType }, hex.decode(named.join("")));
   }
 }

@@ -73,8 +73,8 @@ func (d *DeadList[L]) Deaths(job quorum.Hash) int {
 	return 0
 }
 
-// Remove takes some jobs off the list. The driver first gets a receipt for a letter of mail.RemovalType with the
-// content removal, unless that is empty, and then acknowledges acks.
+// Remove takes some jobs off the list. The driver acknowledges acks, and sends the content removal in a letter of
+// mail.RemovalType, unless it is empty. A full list takes no such letter, and its oldest jobs need none.
 func (d *DeadList[L]) Remove(jobs []quorum.Hash) (removal []byte, acks []L) {
 	var removed []*deadLetter[L]
 	for _, job := range jobs {
@@ -84,7 +84,7 @@ func (d *DeadList[L]) Remove(jobs []quorum.Hash) (removal []byte, acks []L) {
 	for _, l := range removed {
 		l.removed = true
 	}
-	for ; len(d.letters) > 0 && d.letters[0].removed; d.letters = d.letters[1:] {
+	for ; len(d.letters) > 0 && d.latest(d.letters[0].origin.ID) != d.letters[0]; d.letters = d.letters[1:] {
 		acks = append(acks, d.letters[0].letter)
 		delete(d.byID, d.letters[0].id)
 	}
