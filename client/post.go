@@ -35,18 +35,18 @@ func (c *Client) QueuePost(ctx context.Context, to Identity, e mail.Envelope, co
 }
 
 func (sd *sender) queuePost(
-	ctx context.Context, key string, to Identity, e mail.Envelope, content io.Reader,
+	ctx context.Context, at seat, to Identity, e mail.Envelope, content io.Reader,
 ) (*Sending, error) {
 	c := sd.c
 	if err := e.Check(); err != nil {
 		return nil, err
 	}
-	p := &post{c: c, to: to, opening: Opening{Salt: newSalt(), Envelope: &e}}
+	p := &post{c: c, to: to, opening: Opening{Salt: at.salt, Envelope: &e}}
 	p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
 	if !c.config.Raw || e.Origin != (mail.Origin{}) { // a copy of a job is as secret as the job
 		p.opening.Seed = new(postSeed(c.config.Network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
-	sending, err := p.start(ctx, key, steadyfile.Reader(content))
+	sending, err := p.start(ctx, at, steadyfile.Reader(content))
 	if err != nil {
 		p.copy.remove()
 	}
@@ -93,7 +93,7 @@ func (p *post) save(value []byte) {
 }
 
 // start queues the first part.
-func (p *post) start(ctx context.Context, key string, content io.Reader) (*Sending, error) {
+func (p *post) start(ctx context.Context, at seat, content io.Reader) (*Sending, error) {
 	size, err := p.copy.write(content)
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (p *post) start(ctx context.Context, key string, content io.Reader) (*Sendi
 	if err != nil {
 		return nil, err
 	}
-	d.key = key
+	d.seat = at
 	return p.c.sender.queue(ctx, p.to, d)
 }
 
@@ -124,7 +124,7 @@ func (p *post) draft(index int) (draft, error) {
 		payload, err := p.opening.payload(p.c.config.Network, p.to, stream, after, plaintext)
 		return payload, p.opening.Seed, err
 	}
-	return draft{payloadAt: payloadAt, to: p.to, salt: p.opening.Salt, post: p, continues: index > 0}, nil
+	return draft{payloadAt: payloadAt, to: p.to, seat: seat{salt: p.opening.Salt}, post: p, continues: index > 0}, nil
 }
 
 // enqueue notes a part that is about to be submitted, and returns what stands for it in the queue.

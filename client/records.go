@@ -236,7 +236,7 @@ func (rs *Records) Queue(ctx context.Context, key string, to Identity, payload [
 	if err := checkKey(key); err != nil {
 		return nil, err
 	}
-	return rs.c.sender.queuePayload(ctx, key, to, payload)
+	return rs.c.sender.queuePayload(ctx, anySeat(key), to, payload)
 }
 
 // QueuePost is the same for Client.QueuePost.
@@ -249,7 +249,7 @@ func (rs *Records) QueuePost(
 	if e.Sent.IsZero() {
 		e.Sent = chain.Millis(time.Now())
 	}
-	return rs.c.sender.queuePost(ctx, key, to, e, content)
+	return rs.c.sender.queuePost(ctx, anySeat(key), to, e, content)
 }
 
 func checkKey(key string) error {

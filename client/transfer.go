@@ -10,7 +10,12 @@ import (
 )
 
 // fits reports whether a letter may begin in the stream.
-func (o *outgoing) fits(d draft) bool { return d.post == nil || o.stream.Fits(d.post.parts()) }
+func (o *outgoing) fits(d draft) bool {
+	if d.nonce != nil {
+		return o.stream.Name().Nonce == *d.nonce && o.stream.Tail().Number == 0
+	}
+	return d.post == nil || o.stream.Fits(d.post.parts())
+}
 
 // transfer is how far a file has come.
 type transfer struct {

@@ -25,7 +25,7 @@ import (
 // A mailing is one content for many recipients. It is saved whole before any of its messages is. Each message's record
 // has a key that names the mailing and the recipient, and is saved together with the message. So after any crash the
 // recipients without such a record are exactly those that are still due. The keys are cleared only after the mailing
-// has been deleted.
+// has been deleted. A backup that lacks some records signs the same messages again, since the mailing fixes their place.
 
 const (
 	mailingFormat = 1
@@ -40,6 +40,7 @@ type mailing struct {
 	Envelope mail.Envelope     `json:"envelope,omitzero"` // zero for a text that needs none
 	Size     int64             `json:"size"`
 	Digest   quorum.Hash       `json:"digest"`
+	Place    quorum.Hash       `json:"place"` // see client.Records.QueueAt
 	// Receipts has the absolute path of each recipient's receipt file, if those were asked for.
 	Receipts []string `json:"receipts,omitempty"`
 	// Told says that a run has ended with its report.
@@ -134,7 +135,7 @@ func (m *mailing) parse(fields []byte) error {
 		return fmt.Errorf("it has format %d, and this build reads %d", m.Format, mailingFormat)
 	case err != nil:
 		return err
-	case m.Format < 1 || len(m.Receipts) > 0 && len(m.Receipts) != len(m.To):
+	case m.Format < 1, m.Place == quorum.Hash{}, len(m.Receipts) > 0 && len(m.Receipts) != len(m.To):
 		return errors.New("its fields do not fit together")
 	}
 	return nil

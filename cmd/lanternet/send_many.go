@@ -144,6 +144,10 @@ func newMailing(s *sendRun, cmd *cobra.Command, args []string) (m *mailing, payl
 	if payload, err = s.payload(args); err != nil {
 		return nil, nil, err
 	}
+	if len(payload) == 0 && len(args) == 0 && s.file == nil { // as when the list has come from there
+		return nil, nil, fail(exitUsage, errors.New("there is no text, and standard input is empty"),
+			"to send an empty message, give '' as the text")
+	}
 	m.Envelope = s.envelopeNow(payload)
 	if m.Envelope.Sent.IsZero() && len(payload) > client.MaxPlaintext {
 		return nil, nil, refusal(mail.ErrTooLarge)
@@ -168,6 +172,7 @@ func sendToMany(s *sendRun, cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	m.Place = c.Records.NewPlace()
 	if err = saveMailing(s, m, steadyfile.Reader(s.content(ctx, payload))); err == nil {
 		err = runMailing(ctx, s, c, m)
 	}

@@ -210,15 +210,7 @@ func (r *round) queue(ctx context.Context, to client.Identity) (*client.Sending,
 	r.touch()
 	ctx, cancel := context.WithTimeout(ctx, r.s.timeout) // it waits behind an earlier file to the same recipient
 	defer cancel()
-	content := io.NewSectionReader(r.content, 0, r.Size)
-	if !r.Envelope.Sent.IsZero() {
-		return r.c.Records.QueuePost(ctx, r.key(to), to, r.Envelope, content)
-	}
-	text, err := io.ReadAll(content)
-	if err != nil {
-		return nil, err
-	}
-	return r.c.Records.Queue(ctx, r.key(to), to, text)
+	return r.c.Records.QueueAt(ctx, r.key(to), r.Place, to, r.Envelope, io.NewSectionReader(r.content, 0, r.Size))
 }
 
 // follow takes a message through its stages. A full mailbox ends the wait at once, and an overload does not.

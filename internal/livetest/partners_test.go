@@ -3,6 +3,7 @@ package livetest
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -41,7 +42,8 @@ func TestPartners(t *testing.T) {
 	shared := fourNodesUnderLimit(t, 4096)
 	for name, test := range map[string]func(*live){
 		"AreShownByName": partnersAreShownByName, "GetAFileOnceThroughKills": partnersGetAFileOnceThroughKills,
-		"AreNotHeldUpByOne": partnersAreNotHeldUpByOne, "GetNothingFromABadCommand": partnersGetNothingFromABadCommand,
+		"GetNothingTwiceFromABackup": partnersGetNothingTwiceFromABackup,
+		"AreNotHeldUpByOne":          partnersAreNotHeldUpByOne, "GetNothingFromABadCommand": partnersGetNothingFromABadCommand,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(&live{T: t, bin: shared.bin, ctx: shared.ctx, dir: t.TempDir(), net: shared.net})
@@ -73,19 +75,52 @@ func partnersAreShownByName(l *live) {
 	l.contains(read, "p1: thanks")
 }
 
+// killOnceSaved kills a send to many as soon as it has saved its content, and returns its state's directory.
+func (l *live) killOnceSaved(args ...string) (state string) {
+	send := l.command("lanternet", args...)
+	l.check(send.Start())
+	defer func() { _, _ = send.Process.Kill(), send.Wait() }()
+	for {
+		l.check(l.ctx.Err())
+		saved, _ := filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*", "mailings", "*", "mailing.json"))
+		if len(saved) > 0 {
+			return filepath.Join(saved[0], "..", "..", "..")
+		}
+	}
+}
+
+// The backup has the content, and the records from before it was saved. More is sent before it is put back.
+func partnersGetNothingTwiceFromABackup(l *live) {
+	secrets, file := l.partners(8), strings.Repeat("price\n", 20_000)
+	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), []byte(file), 0o600))
+	l.lanternet(0, "", "send", "--to-list", "partners", "hello")
+	states, _ := filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*", "client.db"))
+	for _, content := range [][]string{{"notice"}, {"--file", "prices"}} {
+		records, err := os.ReadFile(states[0])
+		l.check(err)
+		backup, proofs := l.TempDir(), l.TempDir()
+		state := l.killOnceSaved(append([]string{"send", "--to-list", "partners", "--receipts", proofs}, content...)...)
+		l.check(os.CopyFS(backup, os.DirFS(state)))
+		l.check(os.WriteFile(filepath.Join(backup, "client.db"), records, 0o600))
+		first, _ := l.lanternet(0, "", "send", "--resume", "--json")
+		l.lanternet(0, "", "send", "p0", "more")
+		l.check(errors.Join(os.RemoveAll(state), os.RemoveAll(proofs), os.Rename(backup, state)))
+		if again, _ := l.lanternet(0, "", "send", "--resume", "--json"); again != first || first == "" {
+			l.Errorf("the original says %s, and its backup %s", first, again)
+		}
+		l.lanternet(0, "", "verify", filepath.Join(proofs, "p0.json"), "--to", "p0")
+	}
+	l.allHave(secrets[:1], "hello", "notice", "more", file, "more")
+	l.allHave(secrets[1:], "hello", "notice", file)
+}
+
 // Each run is killed later than the one before, until one ends by itself.
 func partnersGetAFileOnceThroughKills(l *live) {
 	secrets, file := l.partners(12), bytes.Repeat([]byte("price\n"), 20_000)
 	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), file, 0o600))
 	l.name("me", "0")
 	send := []string{"send", "--to-list", "partners", "--file", "prices", "--receipts", "proofs"}
-	first := l.command("lanternet", send...)
-	l.check(first.Start())
-	for saved := []string(nil); len(saved) == 0; time.Sleep(time.Millisecond) {
-		l.check(l.ctx.Err())
-		saved, _ = filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*", "mailings", "*", "mailing.json"))
-	}
-	_, _ = first.Process.Kill(), first.Wait()
+	l.killOnceSaved(send...)
 	_, refusal := l.lanternet(8, "", send...)
 	l.contains(refusal, "has saved this very message")
 	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), []byte("changed"), 0o600))
@@ -146,6 +181,7 @@ func partnersGetNothingFromABadCommand(l *live) {
 		"may be a recipient":            {"--to", "p0", "p1", "hello"},
 		"two, line 2":                   {"--to-list", "two", "hello"},
 		"only its name would be sent":   {"--to", "p0", "partners"},
+		"standard input is empty":       {"--to", "p0"},
 		"give no text":                  {"--to", "p0", "--file", "partners", "p1"},
 		"give 1 to 10000":               {"--receipts", "proofs", "p0", "hello"},
 		"with --to":                     {"p0", "p1", "hello"},
