@@ -114,6 +114,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The gateway's log of keys](gateway-keys.md)
 - [One file for a gateway's state](gateway-state.md)
 - [A gateway for services](gateway-services.md)
+- [A work queue](work-queue.md)
+- [Partners: names, and one message to many](partners.md)
 - [Two applications from the guide alone](from-the-guide.md)
 - [The speed of each interface](interfaces.md)
 - [Windows, 32-bit ARM, and a map of any network](platforms.md)

@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** Failed letters went in the order in which they were due. Those that hang are always overdue, so a new failure stood behind all of them.
 
-**Fix.** A letter whose failed calls have taken under a second in all goes before the others (`retries.go`). A single worker's rest after a slow failure does not hold it back.
+**Fix.** A letter whose failed calls have taken under a second in all goes before the others (now in `clientcore/jobs_turns.go`). A single worker's rest after a slow failure does not hold it back.
 It can still wait for a call that is under way. Slower failures wait their turn, since a first fix that ranked all by their time [starved them](HG98.md).
 
 **Test.** `TestARetryWaitsForAtMostOneCallThatHangs`, for 1, 2 and 8 workers, with the failure at each second of the others' cycle.

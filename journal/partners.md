@@ -1,0 +1,39 @@
+# Partners: names, and one message to many
+
+**Decision.** A name is a file that holds an identity. A message to many is saved once, with its recipients and a place, and each recipient's message then gets a record whose key names both.
+
+## The problem
+
+A partner was 60 characters in every command and every listing. A notice to 200 took 13 s as a shell loop, which could not be resumed. A gateway's batch took 0.3 s, and no file.
+
+## Options
+
+| Question | Chosen | Not built |
+|---|---|---|
+| Where names are | A file for each, published by a link, so two commands need no lock and none can replace a name. | One list, which needs a lock. Names in the network, which nodes would hold and someone would have to arbitrate. |
+| Names in the gateway and the libraries | None. A program has its own table, and a gateway's tenants must not see its user's. | |
+| What is saved first | The content once, and then at most 128 MiB of copies at a time. | Every recipient's message. The client keeps a copy for each, which is 12.5 GiB for the largest file to 200, and a kill could still part them. |
+| The same command again after a kill | It is refused with the exit code 8. | Taking it for a resume. A daily notice of the same text would then never leave again while one recipient was stuck. |
+| Confirmations and replies | Refused with `--to`. | A wait for many answers. |
+
+## A backup sent it twice
+
+The first build drew each recipient's stream and salt when that message was saved. An independent test backed the directory up while a message to many was unfinished, let it finish, and restored the backup. All 60 got it twice.
+Now the stream's nonce and the salts follow from a place that is saved with the content, so a backup is an ordinary old copy of the sender.
+Each first message then asks for its rank, since two copies must not sign different guesses. That took 200 recipients from 0.8 s, in one run, to the figures below.
+
+## Figures
+
+`go test ./internal/livetest -run '^$' -bench Recipients -benchtime 1x`. 25 nodes and the client shared two cores of a busy machine, with disks in memory. Seconds until all have receipts. A range is three runs. The others are one, from before the places were fixed.
+
+| Recipients | 2 | 200 | 1,000 |
+|---|---|---|---|
+| `send --to` | 0.26 to 0.28 | 1.1 to 1.7 | 4.9 to 6.4 |
+| With stamped receipt files | 0.09 to 0.29 | 1.0 to 2.2 | 5.5 to 6.8 |
+| With a file of 100 kB | 0.28 | 21 | 69 |
+| Go, by `Queue` | 0.33 | 0.76 | 3.7 |
+| A gateway's batch | 0.08 | 1.1 | 4.8 |
+| TypeScript | 0.57 | 4.7 | 23 |
+
+A file is encrypted, stored and relayed once for each recipient. On four nodes a quarter of TypeScript's time went to the joint keys of signers, which it sums in JavaScript.
+Loopback is exempt from the limit on new streams. From another host, 200 recipients need at least 20 s by that limit, which was not measured.
