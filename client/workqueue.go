@@ -125,7 +125,10 @@ func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (
 		q.tasks.Wait()
 		err = errors.Join(err, q.c.sync())
 	}()
-	q.tasks.Go(q.keepSifting)
+	q.mu.Lock()
+	recorded := q.policy.Streams(false)
+	q.mu.Unlock()
+	q.tasks.Go(func() { q.keepSifting(recorded) })
 	deaths := sync.OnceValue(func() map[quorum.Hash]int { return q.readDeaths(ctx) })
 	for letter, err := range letters {
 		if err != nil {
@@ -338,12 +341,9 @@ func (q *WorkQueue) lend(limit int) (jobs []*Job, again time.Time, changed <-cha
 	return jobs, again, q.changed
 }
 
-// keepSifting finds the discards that are made elsewhere, among jobs that keep failing. Its first round also drops
-// the records of jobs that left the mailbox while no queue ran.
-func (q *WorkQueue) keepSifting() {
-	q.mu.Lock()
-	streams := q.policy.Streams(false)
-	q.mu.Unlock()
+// keepSifting finds the discards that are made elsewhere, among jobs that keep failing. Its first round also asks about
+// some streams, to drop the records of jobs that left the mailbox while no queue ran.
+func (q *WorkQueue) keepSifting(streams []mail.Stream) {
 	for {
 		select {
 		case <-q.life.Done():
