@@ -34,3 +34,19 @@ The cores were full throughout: 19 with nodes, at 64 ms a message, and 7 with th
 ## 100 machines, with the new healing and no polls
 
 **Question.** Messages behind another now guess too, and members skip their turns while a route is proved to be cut. Both were measured only in the simulator. Do the quiet p99, the healing and the largest node now meet their aims, against the run above?
+
+**Answer. It failed,** at 399a55bc with seed 7. Of 389,016 messages 395 had late receipts, and 20 had none when the run ended, though they may have arrived. Every message with a receipt was read once and in order. [The report](the-climb-100-failed-report.txt) has every stretch.
+
+| | The first run | This one |
+|---|---|---|
+| Quiet: CPU for a message (ms), with about the same frames and checks | 31 | 37 |
+| Quiet: the median machine is busy for | 41% | 44% |
+| Quiet: p50, p99 (ms) | 657, 968 | 684, 998 |
+| Routed questions and answers a second, in each 10 s after the heal | 39,000; 5,900; few | 27,000; 32,000; 19,000 |
+| Largest node (MiB) | 97 | 104 |
+
+These were other machines, and the first row suggests that they were a sixth slower. So the two runs do not compare the builds. They show that the healing has no margin.
+
+- **The excuses work while the cut lasts.** Standbys took up 348 outboxes a second in its second half, against 2,139.
+- **Afterwards the searches feed themselves.** The late mail was for about a dozen sections, half of them outside the cut, and some was sent 15 s after the heal. Once a destination is 5 s behind, every member of every source takes its turn for it. A search that has no answer within a timeout goes wide, and so does one whose offer has no receipt within two. Only the asker's own lag holds that back. That is our reading of the code, and no run has confirmed it.
+- **Polls no longer set the quiet p99.** Batches, and waits for a CPU, do. Beyond 45% of a machine a batch may wait for longer.
