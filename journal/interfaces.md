@@ -61,6 +61,32 @@ TypeScript's policy is written a second time, so we tried the Go one in Node ([p
 
 TypeScript stays. TinyGo was not tried.
 
-## What is left
+## TypeScript's reading, again
 
-TypeScript reads a file of 20 MB in about seven times the Go client's time. Over a third of that is gone before its first `Read`: Node starts, and a new reader lists itself.
+**The problem.** A user measured up to six times the Go client's time, and the aim is two. Measured again with 25 nodes and the client on two cores of a busy machine, it was 2 to 4 times for 3,000 small messages, and 3.3 to 4.9 for a file of 20 MB.
+
+Each step was timed with a reader that is not listed, as the median of five runs. Such medians differed by a fifth with no change.
+
+| Step | 3,000 messages | The file |
+|---|---|---|
+| At first, with no store | 1.26 s | 0.97 s |
+| The decoder keeps an offset, and makes no view for each byte; one buffer for all digests | 1.21 | 1.07 |
+| A sender's string is remembered | 1.23 | 1.01 |
+| The same with a directory store, where each part was written, renamed, read, renamed and removed | 1.24 | 1.70 |
+| **Parts go to the store 32 at a time** | 1.21 | **0.94** |
+| A certificate is checked once for all the runs that it covers | 1.20 | 1.18 |
+| Node hashes the salts, and a plaintext is not copied | 0.95 | 0.92 |
+| Decrypting while other threads check the signatures: the least of seven, against 0.92 and 0.86. Not kept. | 0.96 | 0.81 |
+
+Only the row in bold is clearly beyond the noise. The others took their functions out of the profile. So did signing with `node:crypto`: a new reader's passes had taken 110 ms.
+
+`BenchmarkInterfaces`, in seconds, with each run:
+
+| | Before | After | Go, in the same runs | After, against Go |
+|---|---|---|---|---|
+| 3,000 messages | 2.6, 2.3, 2.4 | 2.0, 2.1, 2.8 | 0.8, 0.9, 1.6 | 2.5, 2.4, 1.7 |
+| 30,000 | 14.1 | 13.9 | 8.7 | 1.6 |
+| The file | 3.3, 3.7, 2.5 | 1.7, 2.3, 2.0 | 1.0, 0.7, 1.6 | 1.7, 3.1, 1.3 |
+
+**So the aim is met for long reads, and not reliably for short ones.** Of 2.2 s of CPU for 3,000 messages, V8's own threads took 0.86 s to compile and collect, and a process that read one message took 0.8 s.
+For each message Node needs 106 µs for the signature, 49 for X25519 and 28 for the HMACs. One signature would prove a whole run's contents, but not the ranks of its other messages, so all are checked.

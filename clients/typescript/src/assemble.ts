@@ -1,6 +1,5 @@
 // Reading envelopes and files: docs/api.md, section 7.
 
-import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import type { Bulk } from "./bulk.js";
 import { Endings } from "./endings.js";
@@ -10,6 +9,7 @@ import {
 import type { Mail } from "./inbox.js";
 import { type Place, type Position, streamID } from "./mail.js";
 import { isSequel, originalOf } from "./sequel.js";
+import { Spool, Spooled } from "./spool.js";
 import { decode, encode, type Hex } from "./wire.js";
 
 /** The parts of each file, which are acknowledged together or not at all. So they stay in the mailbox. */
@@ -37,7 +37,7 @@ export class Bindings {
 
 /** A file of which the first parts have come. */
 interface Incoming {
-  name: string;
+  content: Spooled;
   envelope: Hex;
   /** Where it begins under each of its stream's names that it has come by, and the original place of its last part. */
   starts: Place[];
@@ -45,13 +45,9 @@ interface Incoming {
   /** The index of its first part, which is 0 unless that follows a gap, and how many have come. */
   first: number;
   parts: number;
-  /** The write of the last part, which goes on while the next is opened. */
-  writing?: Promise<void>;
 }
 
 const isAttested = (key: string) => key.startsWith("section");
-
-const newName = () => `part-${hex.encode(randomBytes(8))}`;
 
 const spelling = (envelope: Envelope) => hex.encode(encode(Envelope, envelope));
 
@@ -61,11 +57,13 @@ export class Assembler {
   /** By sender: what parts have reported, until the next letter. */
   private readonly missed = new Map<string, { missed: number; lost: number }>();
 
+  private readonly spool: Spool;
   private readonly endings: Endings;
   /** The files whose endings this reading has kept. */
   private readonly divided = new Set<Hex>();
 
-  constructor(private readonly network: Hex, private readonly bulk: Bulk, private readonly bindings: Bindings) {
+  constructor(private readonly network: Hex, bulk: Bulk, private readonly bindings: Bindings) {
+    this.spool = new Spool(bulk);
     this.endings = new Endings(bulk, bindings.acknowledged);
   }
 
@@ -112,10 +110,9 @@ export class Assembler {
   private async takeOver(key: string, mail: Mail, part: Part): Promise<void> {
     const begun = [...this.unfinished.values()].find((file) => goesOn(file, mail, part));
     if (!begun) return;
-    const name = newName();
-    this.unfinished.set(key, { ...begun, name, starts: [] });
-    await begun.writing;
-    await eachPart(begun, async (from, at) => this.bulk.put(`${name}-${at}`, await this.bulk.get(from), false));
+    const content = new Spooled(this.spool);
+    this.unfinished.set(key, { ...begun, content, starts: [] });
+    await begun.content.copyTo(content);
   }
 
   /** Frees what it holds of unfinished files. The next reading is served those again. */
@@ -128,15 +125,14 @@ export class Assembler {
     const followsGap = isSequel(mail.place.stream) && mail.after.number === 0n && !this.unfinished.has(key);
     if (index === 0 || followsGap) {
       const last = { stream: mail.place.stream, position: mail.after };
-      const name = newName();
-      this.unfinished.set(key, { name, envelope: spelling(envelope), starts: [last], last, first: index, parts: 0 });
+      const content = new Spooled(this.spool);
+      this.unfinished.set(key, { content, envelope: spelling(envelope), starts: [last], last, first: index, parts: 0 });
       if (mail.proof === "section") this.bindings.bind(last, partsOf(envelope) - index);
     }
     const file = this.unfinished.get(key);
     if (!file) return undefined;
-    await file.writing;
-    file.writing = this.bulk.put(`${file.name}-${file.parts++}`, data, false);
-    file.writing.catch(() => {}); // it is thrown with the next part
+    await file.content.add(data);
+    file.parts++;
     file.last = originalOf(mail.place);
     return index < partsOf(envelope) - 1 ? this.rejoin(key, envelope) : this.finish(key, envelope, mail);
   }
@@ -164,8 +160,7 @@ export class Assembler {
     // The last part is in none of those streams.
     if (isAttested(key)) file.starts.slice(0, -1).forEach((start) => this.bindings.bind(start, 0));
     const data = new Uint8Array(envelope.size - file.first * partSize);
-    await file.writing;
-    await eachPart(file, async (name, at) => data.set(await this.bulk.get(name), at * partSize));
+    await file.content.copyInto(data);
     if (rest) data.set(rest, file.parts * partSize);
     await this.drop(key);
     if (file.first === 0) return { data };
@@ -180,8 +175,7 @@ export class Assembler {
   private async drop(key: string): Promise<void> {
     const file = this.unfinished.get(key)!;
     this.unfinished.delete(key);
-    await Promise.allSettled([file.writing]);
-    await eachPart(file, (name) => this.bulk.delete(name));
+    await file.content.delete();
   }
 
   private confirmationIn({ envelope, data, place }: Mail): Confirmation | undefined {
@@ -195,14 +189,6 @@ export class Assembler {
       return undefined;
     }
   }
-}
-
-/** Visits a file's parts in the store, several at a time. */
-async function eachPart({ name, parts }: Incoming, visit: (name: string, at: number) => Promise<void>): Promise<void> {
-  const lanes = 16;
-  await Promise.all(Array.from({ length: lanes }, async (_, first) => {
-    for (let at = first; at < parts; at += lanes) await visit(`${name}-${at}`, at);
-  }));
 }
 
 function goesOn(file: Incoming, mail: Mail, part: Part | undefined): boolean {

@@ -15,7 +15,7 @@ const word = "bulk-";
 export function bulkOver(store: Store, records: Map<string, Uint8Array>): Bulk {
   const pieces = new Map<string, { blob: Blob; durable: boolean }>();
   const keep = (name: string, value: Uint8Array, durable: boolean) => {
-    pieces.set(name, { blob: new Blob([Uint8Array.from(value)]), durable });
+    pieces.set(name, { blob: new Blob([value as BlobPart]), durable });
   };
   for (const [name, value] of records) if (name.startsWith(word)) keep(name.slice(word.length), value, true);
   return {

@@ -1,5 +1,6 @@
 // What HPKE needs of the platform.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
@@ -29,6 +30,14 @@ export async function importSecret(curve: Curve, secret: Uint8Array): Promise<Cr
   if (!crypto.subtle) throw new Error("encryption needs a secure context: serve this page over HTTPS, or from localhost");
   const use = curve === "X25519" ? "deriveBits" : "sign";
   return crypto.subtle.importKey("pkcs8", pkcs8(curve, secret), curve, false, [use]);
+}
+
+/** An Ed25519 key that signs at once. In JavaScript a signature takes milliseconds, and a reader signs a pass for each member. */
+export function signerOf(seed: Uint8Array): { key: Uint8Array; sign(data: Uint8Array): Uint8Array } {
+  const node = native;
+  if (!node) return { key: ed25519.getPublicKey(seed), sign: (data) => ed25519.sign(data, seed) };
+  const secret = node.createPrivateKey({ format: "der", type: "pkcs8", key: Buffer.from(pkcs8("Ed25519", seed)) });
+  return { key: Buffer.from(secret.export({ format: "jwk" }).x!, "base64url"), sign: (data) => node.sign(null, data, secret) };
 }
 
 export const ofWebCrypto: Primitives = {
@@ -77,7 +86,9 @@ function ofNode(node: NonNullable<typeof native>): Primitives {
       }
       const cipher = node.createDecipheriv("aes-128-gcm", key, iv, { authTagLength: tagLength });
       cipher.setAuthTag(text.subarray(-tagLength));
-      return concatBytes(cipher.update(text.subarray(0, -tagLength)), cipher.final());
+      const opened = cipher.update(text.subarray(0, -tagLength));
+      cipher.final(); // which checks the tag, and has no more bytes
+      return new Uint8Array(opened.buffer, opened.byteOffset, opened.length);
     },
   };
 }

@@ -7,7 +7,7 @@ import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { base64urlnopad, hex } from "@scure/base";
 import { native } from "./native.js";
 import { remembering } from "./recent.js";
-import { atMost, type Codec, convert, Hash, type Hex, list, must, Signature, utf8 } from "./wire.js";
+import { atMost, type Codec, convert, Hash, type Hex, InvalidError, list, must, Signature, utf8 } from "./wire.js";
 
 export const maxSeats = 32;
 
@@ -126,10 +126,18 @@ export function checkSummed(
   checkCertificate(certificate, roster, digest, needed, founderSigns ? "weighted" : "plain");
 }
 
-export function checkCertificate({ signers, joint, key, signatures }: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster), sum: Sum = "weighted"): void {
+/** Each run of a long stream comes with the same certificate. Returns what is wrong with it, if anything. */
+const faultOf = remembering(16, (text) => {
+  const [keys, { signers, joint, key, signatures }, digest, sum]: [Hex[], Certificate, Hex, Sum] = JSON.parse(text);
+  if (joint) return signedJointly(keys, digest, signatures[0]!, key, sum) ? undefined : "the joint signature is wrong";
+  const seat = signers.find((_, at) => !signedBy(keys[at]!, digest, signatures[at]!));
+  return seat === undefined ? undefined : `the signature of seat ${seat} is wrong`;
+});
+
+export function checkCertificate(certificate: Certificate, roster: Hex[], digest: Hex, needed = quorum(roster), sum: Sum = "weighted"): void {
+  const { signers } = certificate;
   must(signers.length >= needed, `${signers.length} signed, and ${needed} are needed`);
   must(signers.every((seat) => seat < roster.length), "a signer has no seat");
-  const keys = signers.map((seat) => roster[seat]!);
-  if (joint) must(signedJointly(keys, digest, signatures[0]!, key, sum), "the joint signature is wrong");
-  else keys.forEach((key, i) => must(signedBy(key, digest, signatures[i]!), `the signature of seat ${signers[i]} is wrong`));
+  const fault = faultOf(JSON.stringify([signers.map((seat) => roster[seat]), certificate, digest, sum]));
+  if (fault) throw new InvalidError(fault);
 }

@@ -45,7 +45,7 @@ export function several<T>(item: Codec<T>): Codec<T[]> {
   return {
     read(from) {
       const items = [item.read(from)];
-      while (from.rest.length > 0) items.push(item.read(from));
+      while (from.left > 0) items.push(item.read(from));
       return items;
     },
     write: (to, items) => items.forEach((each) => item.write(to, each)),

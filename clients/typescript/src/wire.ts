@@ -18,16 +18,41 @@ export function must(condition: unknown, complaint: string): asserts condition {
   if (!condition) throw new InvalidError(complaint);
 }
 
+/** Makes a view only of what is taken, since each view costs the collector more than reading a field does. */
 export class Reader {
-  constructor(public rest: Uint8Array) {}
+  private at = 0;
+  private readonly spell: (from: number, to: number) => Hex;
+
+  constructor(private readonly data: Uint8Array) {
+    const buffer = native && Buffer.from(data.buffer, data.byteOffset, data.length);
+    this.spell = buffer ? (from, to) => buffer.toString("hex", from, to) : (from, to) => hex.encode(data.subarray(from, to));
+  }
+
+  /** How many bytes are yet to be read. */
+  get left(): number {
+    return this.data.length - this.at;
+  }
+
+  byte(): number {
+    return this.data[this.pass(1)]!;
+  }
 
   take(count: number): Uint8Array {
-    must(count <= this.rest.length, "the bytes end too soon");
-    const taken = this.rest.subarray(0, count);
-    this.rest = this.rest.subarray(count);
-    return taken;
+    return this.data.subarray(this.pass(count), this.at);
+  }
+
+  hex(count: number): Hex {
+    return this.spell(this.pass(count), this.at);
+  }
+
+  /** Moves on, and returns where it was. */
+  private pass(count: number): number {
+    must(count <= this.left, "the bytes end too soon");
+    return (this.at += count) - count;
   }
 }
+
+const digits = Int8Array.from({ length: 128 }, (_, code) => "0123456789abcdef".indexOf(String.fromCharCode(code).toLowerCase()));
 
 export class Writer {
   private buffer = new Uint8Array(256);
@@ -48,7 +73,21 @@ export class Writer {
     this.length += data.length;
   }
 
-  private reserve(count: number): void {
+  hex(text: Hex): void {
+    this.reserve(text.length / 2);
+    for (let at = 0; at < text.length; at += 2) {
+      const byte = ((digits[text.charCodeAt(at)] ?? -1) << 4) | (digits[text.charCodeAt(at + 1)] ?? -1);
+      must(byte >= 0, "want hexadecimal digits");
+      this.buffer[this.length++] = byte;
+    }
+  }
+
+  /** Forgets what was written, and keeps the room. */
+  clear(): void {
+    this.length = 0;
+  }
+
+  reserve(count: number): void {
     if (this.length + count <= this.buffer.length) return;
     const { written } = this;
     this.buffer = new Uint8Array(2 * this.buffer.length + count);
@@ -73,7 +112,7 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
   const from = new Reader(bytes);
   const value = codec.read(from);
-  must(from.rest.length === 0, "there are bytes after the last field");
+  must(from.left === 0, "there are bytes after the last field");
   return value;
 }
 
@@ -81,7 +120,7 @@ export const uint: Codec<bigint> = {
   read(from) {
     let value = 0n;
     for (let shift = 0n; shift < 70n; shift += 7n) {
-      const byte = from.take(1)[0]!;
+      const byte = from.byte();
       value |= BigInt(byte & 0x7f) << shift;
       if (byte & 0x80) continue;
       must(byte !== 0 || shift === 0n, "a number is padded");
@@ -107,8 +146,8 @@ export function convert<A, B>(codec: Codec<A>, fromWire: (a: A) => B, toWire: (b
 
 export function atMost(limit: number): Codec<number> {
   const checked = (value: number) => {
-    must(value <= limit, `${value} is over the limit of ${limit}`);
-    return value;
+    if (value <= limit) return value;
+    throw new InvalidError(`${value} is over the limit of ${limit}`);
   };
   return convert(uint, (value) => checked(Number(value)), (value) => BigInt(checked(value)));
 }
@@ -124,11 +163,12 @@ export function oneOf<const T extends string>(...names: T[]): Codec<T> {
 }
 
 export function fixed(length: number): Codec<Hex> {
+  const complaint = `want ${length} bytes in hexadecimal`;
   return {
-    read: (from) => hex.encode(from.take(length)),
+    read: (from) => from.hex(length),
     write(to, value) {
-      must(value.length === 2 * length, `want ${length} bytes in hexadecimal`);
-      to.append(hex.decode(value));
+      must(value.length === 2 * length, complaint);
+      to.hex(value);
     },
   };
 }
@@ -163,7 +203,11 @@ export function optional<T>(item: Codec<T>): Codec<T | undefined> {
 export function struct<F extends Record<string, Codec<any>>>(fields: F): Codec<{ [N in keyof F]: Decoded<F[N]> }> {
   const entries = Object.entries(fields);
   return {
-    read: (from) => Object.fromEntries(entries.map(([name, field]) => [name, field.read(from)])) as any,
+    read(from) {
+      const value: any = {};
+      for (const [name, field] of entries) value[name] = field.read(from);
+      return value;
+    },
     write: (to, value) => entries.forEach(([name, field]) => field.write(to, value[name])),
   };
 }
@@ -179,11 +223,25 @@ export const hash = (data: Uint8Array): Hex => native?.hash("sha256", data) ?? h
 
 const purposeOf = remembering(256, (purpose) => encode(bytes(127), utf8(`lanternet/1/${purpose}`)));
 
+/** A writer that is not in use. A codec may take a digest while it writes, and that one makes another. */
+let spare: Writer | undefined;
+
+/** Hashes what a function writes. */
+export function hashOf(write: (to: Writer) => void): Hex {
+  const to = spare ?? new Writer();
+  spare = undefined;
+  write(to);
+  const sum = hash(to.written);
+  to.clear();
+  spare = to;
+  return sum;
+}
+
 /** Hashes a value for one purpose in one network: section 3. */
 export function digest<T>(network: Hex, purpose: string, codec: Codec<T>, value: T): Hex {
-  const to = new Writer();
-  to.append(purposeOf(purpose));
-  Hash.write(to, network);
-  codec.write(to, value);
-  return hash(to.written);
+  return hashOf((to) => {
+    to.append(purposeOf(purpose));
+    Hash.write(to, network);
+    codec.write(to, value);
+  });
 }
