@@ -1,5 +1,7 @@
 package clientcore
 
+import "github.com/lanternet/lanternet/mail"
+
 // A file's parts follow each other in one stream, and every copy of the sender signs the same bytes for each. The
 // receipt of the last part proves them all. So an old copy needs no recount for the others: it passes those that the
 // stream has left behind, however far that is. If the stream has other messages there, the last part gets no receipt.
@@ -39,10 +41,13 @@ func (s *Stream) passable(number uint64) (count int) {
 }
 
 // passParts takes in a verified receipt for a position that is not the stream's own, and reports whether it has
-// passed any parts.
-func (s *Stream) passParts(number uint64) bool {
-	count := s.passable(number)
+// passed any parts. If the other copy has made a lift, that would leave out this copy's later guesses.
+func (s *Stream) passParts(receipt *mail.Attestation) bool {
+	count := s.passable(receipt.Position.Number)
 	if count > 0 {
+		if receipt.Lift.Number > 0 {
+			s.guessing = hasLifted
+		}
 		s.goOnAfter(count)
 		s.m.report(Passed{s, count})
 	}
