@@ -2,7 +2,7 @@
 
 **Decision.** The clients of one program hold one copy of each key, and each still verifies for itself. An idle client checks its key with one small call to one member. All who put the same question to a node share the one that it routes.
 
-Every figure is from one run, on three cores of a shared host. **100,000 clients have not been run.**
+Every figure is from one run, on three cores of a shared host. The last section has the largest.
 
 ## The problem
 
@@ -67,3 +67,25 @@ So 10,000 idle readers cost their section a third of a core and 700 syncs a seco
 A call that only says whether there is new mail would need no record of its pass, and no hangup. That is the next thing to try.
 
 A reader's start also takes a quorum read, and a new client up to 50 pings. The lab now spaces its clients' starts, since a full generator made every member seem far.
+
+## A quarter of the crowd
+
+`stale-crowd.json` has 100,000 clients. We ran a quarter of them, on 110 nodes with three cores, at 40 messages a second and without the fork.
+
+**The first try never reached time 0.** It had 22,745 clients and gave the generator one core. The generator started a client every 4 ms, and made up for the time that each collection took. Clients that started meanwhile found every member far, and pinged all 25 twice. It had passed 9 GB when we stopped it.
+The generator now rests for as long as its timer was late. With two cores it then connected 24,946 clients in 93 s, and the run passed. We did not try one core again, so the two changes were not measured apart.
+
+| 24,946 clients, of which 22,800 read | Measured | Times four |
+|---|---|---|
+| The generator's cores, in each 10 s of sending | 0.9 to 1.4 | 3.5 to 5.5 |
+| Its peak of memory | 3.2 GiB | 13 GiB, and more keys |
+| The nodes' cores | 2.1 to 2.6 | |
+| p99 in the first 30 s, and after | 1.9 s, 2.6 s | |
+
+**So 100,000 clients fit 20 GB, but need six cores and not four.** The slowest 1% waited for handovers, on nearly full cores, and only 7% for keys.
+
+In a profile of the generator a quarter is system calls, a sixth the scheduler, and a tenth the signature on each audit's answer. Nothing else stands out.
+
+- **An audit now stands for the routine check of the key,** since its answer names that. An idle reader makes 5 such checks in an hour, and not 80 or more. That is a quarter of its calls.
+- **A standing second subscription** would replace most audits, and notice withheld mail at once if its member is honest. But it takes a new member in each 16 s to pass a hostile third in two minutes, and that is the cost. It was not built.
+- **What would remove the audits** is a statement that witnesses sign every few seconds, over all mailboxes with unread mail. The reader's own member would push one path from it. That changes the API and both clients, and was not built.

@@ -15,13 +15,15 @@ We had the simulator print every wait for a key, with its caller and the key's a
 
 | What confirms the links that come with mail | Wait | What a member checks | Gives up | |
 |---|---|---|---|---|
-| A trail, fetched on demand | Twice the hops | 2.7 ms, 7.3 KB | | Still used without the anchors |
+| A trail, fetched on demand | Twice the hops | 1.5 ms, 7,262 bytes | | Still used without the anchors |
 | A trail that the parcel gathers | None | The same | A kilobyte for each hop of any parcel under a young key | Not built |
 | Nothing, if the parent's word is recent | None, even in the first second | The link | Former members could fork a distant section's view | No |
-| A checkpoint | None | 0.5 KB | It has no date. Former members could show a key hours after it was replaced, where a question would have brought the successor. | No |
+| A checkpoint | None | 0.45 ms, 374 bytes | It has no date. Former members could show a key hours after it was replaced, where a question would have brought the successor. | No |
 | A checkpoint, while the key is younger than `grace` | None for two minutes | The same | Nothing. But at the target a pair of sections meets every 13 minutes. | No |
 | Signed roots | None | 1.3 KB | Clients take none, and they expire, so a member would still fetch trails for its clients. | No |
 | **Signed roots and a checkpoint** | None | **The checkpoint. Only the coordinator checks the roots.** | A replaced key can be shown for 10 minutes, and not for 2, to a section that has missed it | Chosen |
+
+The two prices are from `BenchmarkNextLink`, for one link seven hops away, on a busy host.
 
 No verifier has a new rule. Peers, relays and a client's member could always send a checkpoint, and now do. That made the path for signed roots in a `Tell` needless, and it is gone.
 An anchor's inclusion also shows that it has the key, so members no longer announce the key to that anchor.

@@ -69,7 +69,7 @@ Nothing could be deleted. The walk, its pages and its scouts all remain for when
 | Confirmed by | Verifier | Bytes |
 |---|---|---|
 | A trail | 2.7 ms | 7,262 |
-| Signed roots | 0.67 ms | 1,282 |
+| Signed roots, until [a checkpoint took their place](keys-with-mail.md) | 0.67 ms | 1,282 |
 
 The runs below are `stale-sections.json` with 1,000 links, at 43 messages a second for 60 s, from 1,000 senders to 1,000 recipients. The 400 nodes have three cores. Times are to a receipt.
 
@@ -91,6 +91,11 @@ On real processes the load generator shared the three cores, and the host was bu
 | Leaps | 6603 | 1.2 s | 6.0 s | 8.9 s | Passes |
 | Leaps, with the anchors frozen | 6601 | | | | 406 of 2,502 after 257 s, when it was stopped |
 | Leaps, at the file's own 100 a second and 30,000 identities | 6604 | | | | 1,465 of 9,118 after 170 s, when it was stopped |
+| Leaps, with [mail at 40 ms](guesses.md) and [checkpoints at hand](keys-with-mail.md) | 6601 | 0.97 s | 8.6 s | 15 s | Passes |
+| That, and an anchor leaves its petitions to another member | 9211 | 0.75 s | 3.9 s | 5.0 s | Passes |
 
-The target, a p99 of 2 s, is missed. These cores miss it with nobody stale, and are nearly full then. A message takes about 48 ms of CPU, so they cannot carry 100 a second at all. The tail is in the first 20 s, when each section's quorum leaps and certifies for every other.
+The last two had the generator on cores of its own, and are `stale-leaps.json`. An anchor walks, so it had no leap to pass on, and all who signed its petition walked too. That was 48,032 links in a run, where there are now 1,665, and most of the cost of the `Tell`s.
+What is left takes about 5 s of CPU: half for the leaps, and half for a table certificate for each pair of sections, which all members check. Certificates for several keys at once would save most of the second half. The simulator, whose cores are not full, has a p99 of 2.9 s in the first 20 s, since each end of a message takes a routed leap and then a petition.
+
+The target, a p99 of 2 s, is missed. A message takes 35 to 48 ms of CPU, so these cores cannot carry 100 a second at all. The tail is in the first 10 to 20 s, when each section's quorum leaps and certifies for every other.
 The anchors are stale in this workload too, and walk while the network starts, before time 0.
