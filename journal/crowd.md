@@ -89,3 +89,15 @@ In a profile of the generator a quarter is system calls, a sixth the scheduler, 
 - **An audit now stands for the routine check of the key,** since its answer names that. An idle reader makes 5 such checks in an hour, and not 80 or more. That is a quarter of its calls.
 - **A standing second subscription** would replace most audits, and notice withheld mail at once if its member is honest. But it takes a new member in each 16 s to pass a hostile third in two minutes, and that is the cost. It was not built.
 - **What would remove the audits** is a statement that witnesses sign every few seconds, over all mailboxes with unread mail. The reader's own member would push one path from it. That changes the API and both clients, and was not built.
+
+## The whole crowd, simulated
+
+`lanternet-lab sim workloads/stale-crowd.json --cores 26 --cores-from 1ms --until 72s`, at d8fe1d91, has 1,200 nodes and 100,000 clients that each verify for themselves. It was stopped before the mailboxes were read, so it has no verdict.
+
+| | Messages with receipts | p50 | p99 | Slowest | Nodes' cores |
+|---|---|---|---|---|---|
+| The first 30 s | 9,038 | 0.63 s | 1.7 s | 5.4 s | 12 |
+| After that | 14,706 | 0.64 s | 2.1 s | 6.5 s | 13 |
+
+The network keeps up, with about 200 messages in flight throughout. **The aim, a p99 of 1 s, is missed.** The worst 10 s are those with the most retransmissions, so we put them down to the twelve crashes in each minute, but did not trace them. The best 10 s have 1.1 s.
+`Tell`s take 0.46 cores in the first 10 s, and 0.1 later. Readers' audits are 5,500 calls and as many syncs a second.

@@ -75,4 +75,14 @@ The third run was then repeated unchanged, with both changes, and had caught up 
 
 With the pause the third run had 1,436 after four minutes. We think that such mail waits for the other processes on its core, and not for its own node's walk. The patch was not tried with a core for each node.
 
+## With leaps
+
+| At d8fe1d91 | p50 | p99 | Slowest | |
+|---|---|---|---|---|
+| `stale-leaps.json` on real processes, seed 9211 | 0.75 s | 3.9 s | 5.0 s | Passes |
+| Simulated on three cores, with the anchors killed, seed 9411 | 169 s | 242 s | 264 s | All arrive, once and in order, and 2,536 of 2,570 late |
+| The same at 252d2197, which walks with or without anchors | 185 s | 290 s | 297 s | Likewise, and 2,547 late |
+
+Stale nodes and clients no longer bring a network down: [1,200 nodes with 100,000 clients](../crowd.md#the-whole-crowd-simulated) keep up in the simulator. So only the walk without anchors is left.
+
 **Known issue.** When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen.
