@@ -10,7 +10,7 @@ import { parseIdentity } from "./identity.js";
 import type { Mail, ReceiveOptions } from "./inbox.js";
 import { Deadline, sleep } from "./patience.js";
 import type { Surroundings } from "./section.js";
-import { Queue } from "./store.js";
+import { Queue, type Store } from "./store.js";
 import { atMost, bytes, convert, decode, type Decoded, encode, Hash, type Hex, must, oneOf, struct, time, utf8 } from "./wire.js";
 
 const groupAttempts = 10;
@@ -116,6 +116,25 @@ function shift<T>(set: Set<T>): T {
   return value;
 }
 
+/** The store's records of jobs. A store is loaded only as its client opens, so they are kept here from queue to queue. */
+export class JobRecords {
+  readonly all: Map<string, Uint8Array>;
+
+  constructor(private readonly store: Store, loaded: Map<string, Uint8Array>) {
+    this.all = new Map([...loaded].filter(([name]) => name.startsWith("job-")));
+  }
+
+  put(name: string, value: Uint8Array): Promise<void> {
+    this.all.set(name, value);
+    return this.store.put(name, value);
+  }
+
+  delete(name: string): Promise<void> {
+    this.all.delete(name);
+    return this.store.delete(name);
+  }
+}
+
 export class WorkQueue {
   private readonly lines = new Map<string, Set<Entry>>();
   /** By the stream's sender, in the order of arrival. */
@@ -131,7 +150,7 @@ export class WorkQueue {
   private failure?: { error: unknown };
 
   constructor(
-    private readonly client: Client, private readonly around: Surroundings,
+    private readonly client: Client, private readonly around: Surroundings, private readonly store: JobRecords,
     private readonly worker: (job: Job) => unknown, private readonly options: WorkOptions,
   ) {
     const { workers = 1, attempts = 1, signal } = options;
@@ -145,7 +164,7 @@ export class WorkQueue {
     const { signal } = this.life;
     void this.life.ended().then(() => this.wake());
     try {
-      await this.restore();
+      this.restore();
       for await (const mail of this.client.receive({ ...this.options, signal })) {
         await this.add(mail);
         await this.awaitHeld(maxHeld);
@@ -168,10 +187,8 @@ export class WorkQueue {
     };
   }
 
-  private async restore(): Promise<void> {
-    for (const [name, value] of await this.around.store.load()) {
-      if (name.startsWith("job-")) this.records.set(name, decode(Progress, value));
-    }
+  private restore(): void {
+    for (const [name, value] of this.store.all) this.records.set(name, decode(Progress, value));
     if (this.records.size > 0) this.sweep().catch(() => {}); // the next queue tries again
   }
 
@@ -179,7 +196,7 @@ export class WorkQueue {
   private async sweep(): Promise<void> {
     const senders = new Set((await this.client.mailbox()).unread.map(({ from }) => parseIdentity(from)));
     for (const [name, { sender }] of this.records) {
-      if (!senders.has(sender) && !this.life.signal.aborted) await this.around.store.delete(name);
+      if (!senders.has(sender) && !this.life.signal.aborted) await this.store.delete(name);
     }
   }
 
@@ -296,7 +313,7 @@ export class WorkQueue {
     const { name } = entry;
     if (!name) return Promise.resolve();
     entry.saved = true;
-    return entry.writes.run(() => this.around.store.put(name, encode(Progress, entry)));
+    return entry.writes.run(() => this.store.put(name, encode(Progress, entry)));
   }
 
   /** The next job of the line goes only once this one's end is saved, or a crash could put this one after it. */
@@ -309,7 +326,7 @@ export class WorkQueue {
     if (unacked.size === 0) this.unacked.delete(entry.sender);
     await (prefix.length > 0 ? Promise.all(prefix.map(({ acknowledge }) => acknowledge())) : this.save(entry));
     for (const { name, saved, writes } of prefix) {
-      if (saved) this.start(writes.run(() => this.around.store.delete(name!)));
+      if (saved) this.start(writes.run(() => this.store.delete(name!)));
     }
     this.advance(entry);
     this.held -= size;

@@ -78,6 +78,21 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
     assert.deepEqual(await seen(await open(t, { identity: options.identity }), false), ["a-slow/1", "b-good/1", "c-next/1"]);
   });
 
+  test("a second queue of one client goes on from the first, and neither loads the store", async (t) => {
+    const store = memoryStore();
+    const bob = await open(t, { store });
+    store.load = () => Promise.reject(new Error("the store is in use"));
+    await post(t, bob.identity, "a1", "b1", "b2");
+    const [had, stop] = [[] as string[], new AbortController()];
+    const note = (job: Job) => had.push(`${text(job)}/${job.attempt}`);
+    await bob.work((job) => {
+      if (note(job) === 3) stop.abort();
+      if (text(job) === "a1") throw new RetryError(1_000);
+    }, { signal: stop.signal });
+    await bob.work(note, { untilEmpty: true });
+    assert.deepEqual(had, ["a1/1", "b1/1", "b2/1", "a1/2"]);
+  });
+
   test("Go and TypeScript share a dead list, and a retried job is as it was sent", async (t) => {
     await local.go("keygen", "worker");
     const [alice, bob] = [await open(t), await open(t, { identity: await local.identity("worker") })];
