@@ -101,3 +101,10 @@ In a profile of the generator a quarter is system calls, a sixth the scheduler, 
 
 The network keeps up, with about 200 messages in flight throughout. **The aim, a p99 of 1 s, is missed.** The worst 10 s are those with the most retransmissions, so we put them down to the twelve crashes in each minute, but did not trace them. The best 10 s have 1.1 s.
 `Tell`s take 0.46 cores in the first 10 s, and 0.1 later. Readers' audits are 5,500 calls and as many syncs a second.
+
+## The whole crowd, on real processes
+
+**It missed the aim by far.** That was one run at 3f429ef9, with seed 9301, on 32 cores: [the report](the-climb-crowd-report.txt). All 27,186 messages were read once and in order, and the fork was reported. But after the first 30 s the median was 4.4 s and p99 32 s, and 327 messages were late. The verdict was `NOT MADE`, since the hypervisor withheld cores at the start.
+The machine was full: the nodes took 19 to 21 cores, the generator 7 and 17 GiB, and the hypervisor up to 4. The network carried its load, and its backlog fell from 70 s on.
+
+Keys were not the load: `Tell`s and their relaying took 0.4 cores. Readers were. Their audits were 4,000 calls a second, and most of the syncs, which all nodes made on one disk and which took up to 130 ms at the median. The simulator gives each node a disk of its own, and the generator all the cores that it needs.

@@ -83,6 +83,6 @@ With the pause the third run had 1,436 after four minutes. We think that such ma
 | Simulated on three cores, with the anchors killed, seed 9411 | 169 s | 242 s | 264 s | All arrive, once and in order, and 2,536 of 2,570 late |
 | The same at 252d2197, which walks with or without anchors | 185 s | 290 s | 297 s | Likewise, and 2,547 late |
 
-Stale nodes and clients no longer bring a network down: [1,200 nodes with 100,000 clients](../crowd.md#the-whole-crowd-simulated) keep up in the simulator. So only the walk without anchors is left.
+Stale nodes and clients no longer bring a network down: 1,200 nodes with 100,000 clients keep up in the simulator, and delivered all their mail [on real processes](../crowd.md#the-whole-crowd-on-real-processes). Some of that was late, since 78,000 readers filled the one machine, but keys took only 0.4 of its cores. So what is left here is the walk without anchors.
 
 **Known issue.** When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen.

@@ -81,6 +81,26 @@ func TestAnchorsWord(t *testing.T) {
 			t.Error(w.outcome(send))
 		}
 	})
+	t.Run("IsNotAskedForByMembersThatTakeOver", func(t *testing.T) {
+		t.Parallel()
+		w, source, _ := mailingNetwork(t)
+		askers, senders := map[*node]bool{}, map[*node]bool{}
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if slices.Contains(source, from) && is[*peer.AskInclusion](m) {
+				askers[from] = true
+			}
+			if is[*peer.Certified](m) {
+				senders[from] = true
+			}
+			return !is[*peer.Receipt](m) && !is[*peer.Included](m)
+		}
+		w.changeKey(source)
+		s := w.writer(0)
+		w.call(source[0], call.Send{Messages: s.write(1, 1)})
+		if w.run(15 * time.Second); len(askers) >= len(senders) {
+			t.Errorf("of %d members that have sent the certificate, %d have asked", len(senders), len(askers))
+		}
+	})
 	// Former members have kept a key's link and the word for it, and show those to a section that has missed the key.
 	for name, after := range map[string]time.Duration{"CountsWhileItIsRecent": 0, "DoesNotCountOnceItIsOld": 11 * time.Minute} {
 		t.Run(name, func(t *testing.T) {

@@ -43,7 +43,7 @@ type Inclusions struct {
 	// draft collects the anchors' signatures of a checkpoint for the key. It is nil until the node has asked for them.
 	draft *checkpointDraft
 
-	used    time.Time                        // when the node last sent mail or a receipt to a distant section
+	used    time.Time                        // when the node, as leader, last wrote to a distant section
 	renewed time.Time                        // when the anchors were last asked, or a fellow's inclusions came
 	awaited map[quorum.PublicKey]anchorState // by the anchors' node keys
 	timer   env.Timer
@@ -96,16 +96,19 @@ func (in *Inclusions) renew() {
 // checkpoint returns one for a key, to be sent in place of a trail, or nil. Nobody waits for it.
 func (in *Inclusions) checkpoint(key chain.Ref) *chain.Checkpoint {
 	checkpoint := in.atlas.CheckpointFor(key)
-	if checkpoint == nil && key == in.atlas.Own().Ref {
+	if checkpoint == nil && key == in.atlas.Own().Ref && in.relay.Leads() {
 		in.renew()
 	}
 	return checkpoint
 }
 
 // keepAtHand notes that the node has sent a certificate or a receipt to a distant section, which may lack the next key.
+// Only the leader asks the anchors. After an outage every member sends mail, and each would hand round its own answers.
 func (in *Inclusions) keepAtHand() {
-	in.used = in.env.Now
-	in.renew()
+	if in.relay.Leads() {
+		in.used = in.env.Now
+		in.renew()
+	}
 }
 
 // handedOver asks the anchors about the section's new key at once, if this node is likely to send mail under it.
