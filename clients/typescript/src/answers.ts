@@ -1,5 +1,5 @@
-import type { Mail } from "./inbox.js";
 import { Deadline } from "./patience.js";
+import type { Mail } from "./received.js";
 import { Queue } from "./store.js";
 import type { Hex } from "./wire.js";
 

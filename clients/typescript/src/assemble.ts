@@ -6,8 +6,8 @@ import { Endings } from "./endings.js";
 import {
   Confirmation, confirmationType, confirms, Envelope, parsePart, type Part, partSize, partsOf,
 } from "./envelope.js";
-import type { Mail } from "./inbox.js";
 import { type Place, type Position, streamID } from "./mail.js";
+import type { Mail } from "./received.js";
 import { isSequel, originalOf } from "./sequel.js";
 import { Spool, Spooled } from "./spool.js";
 import { decode, encode, type Hex } from "./wire.js";

@@ -1,5 +1,3 @@
-import type { Store } from "./store.js";
-
 /** The part of a store that has the contents of files, and the older records of sent letters. They are read one piece at a time, and never all loaded. */
 export interface Bulk {
   names(): Promise<string[]>;
@@ -9,10 +7,16 @@ export interface Bulk {
   delete(name: string): Promise<void>;
 }
 
+/** The part of a store that has its records. */
+interface Records {
+  put(name: string, value: Uint8Array): Promise<void>;
+  delete(name: string): Promise<void>;
+}
+
 const word = "bulk-";
 
 /** Stands in for a store's own. It keeps durable pieces as records, and all as Blobs, which a browser may page out. */
-export function bulkOver(store: Store, records: Map<string, Uint8Array>): Bulk {
+export function bulkOver(store: Records, records: Map<string, Uint8Array>): Bulk {
   const pieces = new Map<string, { blob: Blob; durable: boolean }>();
   const keep = (name: string, value: Uint8Array, durable: boolean) => {
     pieces.set(name, { blob: new Blob([value as BlobPart]), durable });

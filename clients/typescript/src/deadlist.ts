@@ -3,12 +3,12 @@
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
-import type { Client } from "./client.js";
 import { type Envelope, maxAttempts, type Origin, shortReason } from "./envelope.js";
 import { formatIdentity, Identity, parseIdentity } from "./identity.js";
-import type { Mail } from "./inbox.js";
+import type { ReceiveOptions } from "./inbox.js";
 import { Deadline } from "./patience.js";
 import type { Posts } from "./posts.js";
+import type { Mail } from "./received.js";
 import { Queue } from "./store.js";
 import { type Hex, utf8 } from "./wire.js";
 
@@ -87,6 +87,15 @@ class Reading {
   }
 }
 
+/** A client of the dead list's identity. */
+interface ListReader {
+  readonly identity: Identity;
+  receive(options: ReceiveOptions): AsyncIterable<Mail>;
+  discard(from: () => boolean): Promise<void>;
+  flush(): Promise<void>;
+  close(): Promise<void>;
+}
+
 /**
  * The jobs that an identity's work queues have given up. The list is kept in the network, so any client of the identity
  * can use it, beside a queue that runs. Each call but `empty` downloads it.
@@ -95,7 +104,7 @@ export class DeadList {
   /** Two retries at once would repeat a job. */
   private readonly turns = new Queue();
 
-  constructor(private readonly owner: Identity, private readonly posts: Posts, private readonly open: () => Promise<Client>) {}
+  constructor(private readonly owner: Identity, private readonly posts: Posts, private readonly open: () => Promise<ListReader>) {}
 
   /** Returns the dead jobs, oldest first. */
   jobs(signal?: AbortSignal): Promise<DeadJob[]> {
@@ -139,7 +148,7 @@ export class DeadList {
     return this.posts.post(to.key, { ...envelope, size: data.length }, new Blob([data as Uint8Array<ArrayBuffer>]), {});
   }
 
-  private async read<T>(use: (reading: Reading, reader: Client) => Promise<T>, signal?: AbortSignal): Promise<T> {
+  private async read<T>(use: (reading: Reading, reader: ListReader) => Promise<T>, signal?: AbortSignal): Promise<T> {
     const [reader, reading, over] = [await this.open(), new Reading(), new Deadline(Infinity, signal)];
     try {
       for await (const mail of reader.receive({ untilEmpty: true, signal: over.signal })) {
@@ -153,7 +162,7 @@ export class DeadList {
     }
   }
 
-  private async move(reading: Reading, reader: Client, jobs: DeadJob[]): Promise<number> {
+  private async move(reading: Reading, reader: ListReader, jobs: DeadJob[]): Promise<number> {
     for (let first = 0; first < jobs.length; first += retriesAtOnce) {
       const some = jobs.slice(first, first + retriesAtOnce);
       await Promise.all(some.map(({ envelope = blank, origin, data }) => this.post(this.owner, { ...envelope, origin }, data)));
@@ -162,7 +171,7 @@ export class DeadList {
     return jobs.length;
   }
 
-  private async drop(reading: Reading, reader: Client, jobs: DeadJob[]): Promise<void> {
+  private async drop(reading: Reading, reader: ListReader, jobs: DeadJob[]): Promise<void> {
     const { named, last } = reading.remove(jobs);
     await last?.acknowledge();
     await reader.flush();

@@ -1,10 +1,10 @@
 // The ranks of an identity's messages: docs/api.md, "Order".
 
+import { greater } from "./counts.js";
 import { messageDigest, type SignedRank } from "./mail.js";
-import type { Tally } from "./marks.js";
-import { greater } from "./order.js";
 import { quorum, signedBy } from "./quorum.js";
 import type { Hex } from "./wire.js";
+import type { Tally } from "./words.js";
 
 /** The ranks in a millisecond. */
 const step = 1024n;

@@ -1,12 +1,15 @@
 // What a receipt file shows of its letter: docs/protocol.md, section 8.
 
 import { base64 } from "@scure/base";
-import type { Opening } from "./dossier.js";
 import { Confirmation, confirms, Envelope, extentOf, needsEnvelope, partsOf, plaintextOf } from "./envelope.js";
 import { marked, parseIdentity, seal } from "./identity.js";
-import { positionOf, type Receipt, samePosition } from "./mail.js";
+import { Position, positionOf, type Receipt, samePosition } from "./mail.js";
 import { addressOf } from "./prefix.js";
-import { decode, type Decoded, encode, type Hex, InvalidError, must, optional, struct, utf8 } from "./wire.js";
+import { decode, type Decoded, encode, Hash, type Hex, InvalidError, must, optional, struct, uint, utf8 } from "./wire.js";
+
+/** Ties a receipt to what the sender wrote. It lets its holder confirm a guess of this one message. */
+export const Opening = struct({ after: Position, seed: optional(Hash), salt: uint });
+export type Opening = Decoded<typeof Opening>;
 
 const Letter = struct({ envelope: optional(Envelope), confirmation: optional(Confirmation) });
 type Letter = Decoded<typeof Letter>;

@@ -3,12 +3,12 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
+import { greater } from "./counts.js";
 import { staleRank } from "./epoch.js";
 import { absentHash, confirmed, isGuess, liftAbove, margin, opensGuesses, votersCheck } from "./guess.js";
 import type { Identity } from "./identity.js";
 import { type Claim, messageDigest, onlyDevice, passFor, type Place, Position, type Stream, streamID, verifyReceipt } from "./mail.js";
 import { canvass } from "./marks.js";
-import { greater } from "./order.js";
 import { backOff, Deadline } from "./patience.js";
 import type { Limits } from "./questions.js";
 import { quorum } from "./quorum.js";

@@ -3,11 +3,11 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import * as api from "./api.js";
+import { greater } from "./counts.js";
 import type { History } from "./history.js";
 import type { Identity } from "./identity.js";
 import { ackBytes, Pacer, type Transfer } from "./line.js";
 import { type Ack, type Device, markedDigest, type Marks, maxMarks, onlyDevice, type Place, type Question, questionDigest, type Stream, type Word } from "./mail.js";
-import { greater } from "./order.js";
 import { Deadline, sleep } from "./patience.js";
 import { type Limits, maxRounds } from "./questions.js";
 import { quorum, signedBy, witnesses } from "./quorum.js";
@@ -15,6 +15,7 @@ import { Heads, RollbackError, type Shortfalls } from "./rollback.js";
 import { tallyStanding } from "./rules.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
+import type { Recalled, Tally } from "./words.js";
 
 // A question goes to one member, which gathers the signed words of all. That one can only leave some out, or keep them back.
 // So the first is the one in use, and any further ones are drawn at random, which liars cannot arrange to be.
@@ -52,9 +53,6 @@ async function inTurn(section: Section, round: () => Promise<unknown>): Promise<
     else places.open--;
   }
 }
-
-/** Takes the words that members have signed while serving under one key, and gives the result once they are enough. */
-export type Tally<T> = (from: Hex, answer: Word) => T | undefined;
 
 type Topic = Pick<Question, "box" | "streams" | "device" | "acks"> & Partial<Question>;
 
@@ -364,16 +362,6 @@ export function askUntouched(section: Section, identity: Identity, signal?: Abor
 /** Learns whether the section has lost a place that has a receipt. */
 export const askLoss = async (section: Section, identity: Identity, place: Place, signal: AbortSignal) =>
   (await askOutboxes(section, identity, [place], () => () => true, 0n, signal))?.losses[0];
-
-/** How far some streams are acknowledged, with the words by which that is known, and how many of them include an honest one. */
-export interface Recalled {
-  numbers: bigint[];
-  /** A block takes a whole quorum. That shares an honest member with any that has undone it, so a drain misses no mail. */
-  blocked: boolean[];
-  words: Word[];
-  witnesses: number;
-  quorum: number;
-}
 
 /** Learns how far some streams are acknowledged, and whether their senders are blocked. */
 export function recall(section: Section, asker: Asker, streams: Stream[], signal?: AbortSignal, reached: bigint[] = []): Promise<Recalled | undefined> {

@@ -1,15 +1,16 @@
 // The order in which mail is handed out: docs/api.md, section 5.
 
+import { beyond, greater } from "./counts.js";
 import { Handed } from "./handed.js";
-import type { Mail } from "./inbox.js";
 import { type Claim, type Place, type Position, start, type Stream, streamID, unsettled } from "./mail.js";
-import type { Recalled } from "./marks.js";
 import type { Deadline } from "./patience.js";
+import type { Mail } from "./received.js";
 import { Screen } from "./rules.js";
 import { isSequel } from "./sequel.js";
 import { differs, type Trailed, trailTo } from "./trail.js";
 import { baseOf, Turns } from "./turns.js";
 import type { Hex } from "./wire.js";
+import type { Recalled } from "./words.js";
 
 /** Anyone can send mail that waits. Beyond maxParked bytes that of the highest ranks is dropped, and a further drain fetches it again. */
 const maxParked = 16 << 20;
@@ -51,10 +52,6 @@ export interface Gaps {
 }
 
 export const noGaps: Gaps = { skipped: 0n, told: 0n };
-
-export const beyond = (count: bigint, other: bigint): bigint => (count > other ? count - other : 0n);
-
-export const greater = (count: bigint, other: bigint): bigint => (count > other ? count : other);
 
 /** Is higher for a stream of a later epoch, and 0 for one that has no date. */
 const serialOf = ({ nonce }: Stream): bigint => (/^d0(?!000000)/.test(nonce) ? BigInt(`0x${nonce}`) : 0n);

@@ -1,10 +1,10 @@
 // When a client that waits leaves its section alone: docs/api.md, section 4.
 
-import { ping } from "./api.js";
+import { ping, type Target } from "./api.js";
 import { type Busy, busyDigest, busyLife } from "./busy.js";
 import { sleep, within } from "./patience.js";
 import { checkCertificate, witnesses } from "./quorum.js";
-import type { Member, Section } from "./section.js";
+import type { Verifier } from "./verifier.js";
 import type { Hex } from "./wire.js";
 
 /** A member that takes longer to answer is silent. */
@@ -30,7 +30,7 @@ export class Restraint {
   private readonly lost = new Map<Hex, number>();
   private readonly last = new Map<string, number>();
 
-  constructor(private readonly section: Pick<Section, "around" | "verifier">) {}
+  constructor(private readonly section: { around: { network: { id: Hex }; closed: AbortSignal }; verifier: Verifier }) {}
 
   /** For how much longer the client holds the word that its section is busy. */
   get busyFor(): number {
@@ -54,12 +54,12 @@ export class Restraint {
     return true;
   }
 
-  called({ key }: Member): void {
+  called({ key }: Target): void {
     if (!this.unanswered.has(key)) this.unanswered.set(key, Date.now());
   }
 
   /** Notes how long a call has gone without an answer. */
-  answered({ key }: Member, took: number): void {
+  answered({ key }: Target, took: number): void {
     this.unanswered.delete(key);
     if (took < pingTime) this.late.delete(key);
     else this.late.add(key);
@@ -80,20 +80,20 @@ export class Restraint {
   }
 
   /** Says whether the section is stalled, and a member is no exception. */
-  unheard({ key }: Member): boolean {
+  unheard({ key }: Target): boolean {
     return (this.late.has(key) || this.unanswered.has(key)) && this.stalled;
   }
 
   /** Says whether a call that was made at some time can be counted on. A loss of power breaks no connection. */
-  counts({ key }: Member, called: number): boolean {
+  counts({ key }: Target, called: number): boolean {
     if (!this.section.verifier.home.roster.includes(key)) return false;
     return !this.pings.get(key)?.doubted && (this.lost.get(key) ?? -Infinity) < called;
   }
 
   /** Pings the holder whose turn it is, if that is due. If its answer is late, each must answer to count again. */
-  async watch(holders: Member[]): Promise<void> {
+  async watch(holders: Target[]): Promise<void> {
     if (!this.takeTurn("ping")) return;
-    const began = ({ key }: Member) => this.pings.get(key)?.began ?? -Infinity;
+    const began = ({ key }: Target) => this.pings.get(key)?.began ?? -Infinity;
     const next = this.knock(holders.reduce((oldest, holder) => (began(holder) < began(oldest) ? holder : oldest)));
     await sleep(pingTime - roundTrip, this.section.around.closed);
     if (!next.open || this.busyFor > 0) return;
@@ -103,7 +103,7 @@ export class Restraint {
   }
 
   /** Pings a member, unless a ping is under way, and returns that ping. */
-  private knock({ key, api }: Member): { open: boolean; doubted: boolean } {
+  private knock({ key, api }: Target): { open: boolean; doubted: boolean } {
     const before = this.pings.get(key);
     if (before?.open) return before;
     const state = { began: Date.now(), open: true, doubted: false };

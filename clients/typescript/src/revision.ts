@@ -1,6 +1,5 @@
 // Revisions of the network file: docs/protocol.md, section 4.
 
-import type { Network } from "./network.js";
 import { Roster, signedBy, soundKey, validRoster } from "./quorum.js";
 import {
   atMost, bytes, type Codec, convert, type Decoded, digest, Hash, type Hex, list, must, Signature, struct, time, uint,
@@ -49,15 +48,22 @@ export const Revision = convert(
 );
 export type Revision = Decoded<typeof Revision>;
 
-export const revisionID = (network: Pick<Network, "id">, revision: Terms): Hex => digest(network.id, "revision", Terms, revision);
+/** The part of a network that its revisions need. */
+interface Revised {
+  id: Hex;
+  founders: { members: { key: Hex }[] };
+  revisions: (Revision & { id: Hex })[];
+}
 
-export const latest = ({ revisions }: Network) => revisions.at(-1)!;
+export const revisionID = (network: Pick<Revised, "id">, revision: Terms): Hex => digest(network.id, "revision", Terms, revision);
+
+export const latest = ({ revisions }: Revised) => revisions.at(-1)!;
 
 /** The URLs of the anchors' APIs. */
-export const anchorAPIs = (network: Network): string[] => latest(network).anchors.map(({ api }) => new TextDecoder().decode(api));
+export const anchorAPIs = (network: Revised): string[] => latest(network).anchors.map(({ api }) => new TextDecoder().decode(api));
 
 /** Checks what does not depend on who has signed. */
-export function checkTerms({ founders }: Pick<Network, "founders">, { anchors, threshold, offline, offlineThreshold }: Terms): void {
+export function checkTerms({ founders }: Pick<Revised, "founders">, { anchors, threshold, offline, offlineThreshold }: Terms): void {
   const most = (needed: number, of: Hex[]) => validRoster(of) && 2 * needed > of.length && needed <= of.length;
   const [signers, nodes] = [anchors.map(({ signer }) => signer), anchors.map(({ key }) => key)];
   must(most(threshold, signers) && validRoster(nodes), "anchors must be distinct, and a checkpoint must need most of them");
@@ -78,7 +84,7 @@ function isUTF8(text: Uint8Array): boolean {
 }
 
 /** Returns the network with its next revision, or as it is if it holds that, or nothing for a rival. An invalid one throws an InvalidError. */
-export function revise(network: Network, revision: Revision): Network | undefined {
+export function revise<N extends Revised>(network: N, revision: Revision): N | undefined {
   const id = revisionID(network, revision);
   if (network.revisions.some((held) => held.id === id)) return network;
   const before = network.revisions.find(({ number }) => number + 1n === revision.number);
@@ -93,12 +99,12 @@ export function revise(network: Network, revision: Revision): Network | undefine
 }
 
 /** Returns when the anchors of a revision stop counting. */
-export function endOf({ revisions }: Network, { number, expires }: Terms): number {
+export function endOf({ revisions }: Revised, { number, expires }: Terms): number {
   return Math.min(expires, ...revisions.filter((later) => later.number > number).map(({ retires }) => retires));
 }
 
 /** Returns a revision if its checkpoints count: it is known, has not expired, and no later one has retired it. */
-export function inForce({ revisions }: Network, now: number, id: Hex): Terms | undefined {
+export function inForce({ revisions }: Revised, now: number, id: Hex): Terms | undefined {
   const found = revisions.find((revision) => revision.id === id);
   if (!found || now >= found.expires) return undefined;
   return revisions.some(({ number, retires }) => number > found.number && now >= retires) ? undefined : found;

@@ -6,8 +6,8 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import type { Bulk } from "./bulk.js";
-import { Opening } from "./dossier.js";
 import { Envelope } from "./envelope.js";
+import { Opening } from "./letter.js";
 import { Attestation, Position, type Receipt, windowMessages } from "./mail.js";
 import { Queue, recordsOf, sortable, type Store } from "./store.js";
 import { atMost, bytes, convert, decode, type Decoded, encode, Hash, type Hex, list, optional, struct, time } from "./wire.js";

@@ -2,23 +2,8 @@
 // A sequel's `nonce` is here all that follows the recipient in its name, so it tells streams apart as any nonce does.
 
 import { hex } from "@scure/base";
-import type { Place, Position, Stream } from "./mail.js";
-import { type Codec, decode, encode, fixed, Hash, type Hex, must, struct, uint } from "./wire.js";
-
-const sequelMark = "ff73657175656cff";
-const Short = fixed(8);
-const Sequel = struct({ nonce: Short, base: struct({ number: uint, hash: Hash }) });
-
-export const Nonce: Codec<Hex> = {
-  read(from) {
-    const nonce = Short.read(from);
-    if (nonce !== sequelMark) return nonce;
-    const sequel = Sequel.read(from);
-    must(sequel.base.number > 0n, "a sequel follows nothing");
-    return sequelMark + hex.encode(encode(Sequel, sequel));
-  },
-  write: (to, nonce) => (nonce.startsWith(sequelMark) ? to.append(hex.decode(nonce)) : Short.write(to, nonce)),
-};
+import { type Place, type Position, Sequel, sequelMark, type Stream } from "./place.js";
+import { decode, encode } from "./wire.js";
 
 export const isSequel = ({ nonce }: Stream): boolean => nonce.startsWith(sequelMark);
 

@@ -3,12 +3,13 @@
 // An acknowledgement covers all of a sender's earlier letters, but jobs end in any order. So the store says which jobs
 // have ended, and only each sender's ended prefix is acknowledged. The loss of those records only repeats jobs.
 
-import type { Client } from "./client.js";
-import { type Original, originalOf } from "./deadlist.js";
+import { type DeadList, type Original, originalOf } from "./deadlist.js";
 import { maxAttempts, shortReason } from "./envelope.js";
 import { parseIdentity } from "./identity.js";
-import type { Mail, ReceiveOptions } from "./inbox.js";
+import type { ReceiveOptions } from "./inbox.js";
+import type { Contents } from "./mailbox.js";
 import { Deadline, sleep } from "./patience.js";
+import type { Mail } from "./received.js";
 import type { Surroundings } from "./section.js";
 import { Queue, type Store } from "./store.js";
 import { atMost, bytes, convert, decode, type Decoded, encode, Hash, type Hex, must, oneOf, struct, time, utf8 } from "./wire.js";
@@ -135,6 +136,13 @@ export class JobRecords {
   }
 }
 
+/** What a queue needs of its client. */
+interface JobSource {
+  readonly deadList: DeadList;
+  receive(options: ReceiveOptions): AsyncIterable<Mail>;
+  mailbox(): Promise<Contents>;
+}
+
 export class WorkQueue {
   private readonly lines = new Map<string, Set<Entry>>();
   /** By the stream's sender, in the order of arrival. */
@@ -150,7 +158,7 @@ export class WorkQueue {
   private failure?: { error: unknown };
 
   constructor(
-    private readonly client: Client, private readonly around: Surroundings, private readonly store: JobRecords,
+    private readonly client: JobSource, private readonly around: Surroundings, private readonly store: JobRecords,
     private readonly worker: (job: Job) => unknown, private readonly options: WorkOptions,
   ) {
     const { workers = 1, attempts = 1, signal } = options;

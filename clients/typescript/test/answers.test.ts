@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Answers, question } from "../src/answers.js";
-import type { Mail } from "../src/inbox.js";
+import type { Mail } from "../src/received.js";
 
 const answer = (id: string, size: number): Mail =>
   ({ place: { stream: { sender: "bob" } }, envelope: { answers: id, size } }) as unknown as Mail;
