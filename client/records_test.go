@@ -55,6 +55,7 @@ func TestRecords(t *testing.T) {
 		"KeepToTheirRetention":          recordsKeepToTheirRetention,
 		"AreOnlyPendingWithoutAStore":   recordsAreOnlyPendingWithoutAStore,
 		"WithdrawOnlyWhatNoNodeHasSeen": recordsWithdrawOnlyWhatNoNodeHasSeen,
+		"AreStampedAtTheNextStart":      recordIsStampedAtTheNextStart,
 		"KeepAConfirmation":             recordKeepsAConfirmation,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -201,4 +202,25 @@ func recordKeepsAConfirmation(w *world, config client.Config, to client.Identity
 		w.Errorf("the record is %+v", r)
 	}
 	w.finding(d, w.chain.Network)
+}
+
+// The second client starts while the first receipt's key lives, and the third once that of the second has expired.
+func recordIsStampedAtTheNextStart(w *world, config client.Config, to client.Identity) {
+	for i, pause := range []time.Duration{time.Hour, 24 * time.Hour} {
+		c := w.open(config)
+		w.delivered(w.send(c, "hello"), time.Minute)
+		w.check(c.Records.AwaitStamps(w.within(time.Minute)))
+		if _, records := w.listed(c, client.Query{To: to}); records[0].Stamped {
+			w.Error("a brief run has waited for the anchors")
+		}
+		w.check(c.Close())
+		time.Sleep(pause)
+		w.grow(func(b *chaintest.Builder) { b.RenewAll() })
+		c = w.open(config)
+		w.check(c.Records.AwaitStamps(w.within(10 * time.Minute)))
+		if _, records := w.listed(c, client.Query{To: to}); !records[0].Stamped {
+			w.Errorf("receipt %d has no stamp", i+1)
+		}
+		w.check(c.Close())
+	}
 }

@@ -29,7 +29,8 @@ holds some tens of thousands. --keep-for and --keep-size change that from then o
 A record stays while the file of a "send --receipt" is yet to be written.
 
 A receipt lasts only with a stamp. It gets one from a "send" that runs between five
-minutes and two days later, or as its file is written in that time.`
+minutes and six hours later, or as its file is written in that time. Until two days
+have passed, either still renews the last 256 receipts of each stream.`
 
 type sentRun struct {
 	*home
