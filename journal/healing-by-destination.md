@@ -78,7 +78,8 @@ The two runs of 25 and of 300 had their cuts at different times. Two later chang
 | A member that coordinates behind a cut sends no wide question once its own turn has been excused. | Ends of handshakes fell from 1,807 a second to 1,138, and cores from 25.0 to 24.1. |
 
 **What is left.** A source's first stuck message is neglected after 5 s, and the first excuse comes after about 8 s. So each source still has about ten turns at it, which send most of the outage's wide questions.
-Probing after *T*, and not after the coordinator's first timeout of up to 3 s, should save half of those. It has not been tried.
+[Probing after *T*](healing-early-probe.patch), and not after the coordinator's first timeout of up to 3 s, left the first 10 s as they were, since the relay needs that long to find its neighbour dark.
+It halved the later turns, and saved about 1% of the CPU. It was not kept: on busy machines many receipts take over *T*, and two probes a second would add up to a tenth to the frames (calculated).
 
 **Sections that are themselves cut in two gain nothing,** since no neighbour finds them dark, and they cannot sign. [CR1](bugs/CR1.md) and [CA1](bugs/CA1.md) have the tries for those.
 
