@@ -44,6 +44,7 @@ func (dp *dispatcher) searchFor(section address.Prefix) *search {
 }
 
 func (dp *dispatcher) shed() {
+	dp.partners.shed()
 	maps.DeleteFunc(dp.searches, func(_ address.Prefix, s *search) bool {
 		s.waiting = slices.DeleteFunc(s.waiting, func(d *pendingDelivery) bool { return !dp.pending.alive(d) })
 		return len(s.waiting) == 0 && dp.Env.Now.Sub(s.asked) > relocateEvery
@@ -127,7 +128,11 @@ func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
 	s.asked = now
 	known, _ := dp.Trust.Members(d.stream.Recipient)
 	wanted := func() bool { return !dp.endIfNeedless(s) }
-	dp.Trust.LocateWith(d.stream.Recipient, effort, wanted, func() { dp.found(s, len(known) > 0) })
+	hint := trust.Nobody
+	if d.state == standby && len(known) == 0 && effort == trust.Narrow {
+		hint = dp.Leaders.Leader().Key // which has searched already, unless it is at fault
+	}
+	dp.Trust.LocateWith(d.stream.Recipient, effort, hint, wanted, func() { dp.found(s, len(known) > 0) })
 }
 
 // endIfNeedless ends a search that no delivery needs, so that the next may begin at once. It reports whether it did.
@@ -141,7 +146,7 @@ func (dp *dispatcher) endIfNeedless(s *search) bool {
 
 // needsSearch reports whether a delivery still lacks a way to its destination.
 func (dp *dispatcher) needsSearch(d *pendingDelivery) bool {
-	if !dp.pending.alive(d) || dp.behindCut(d) {
+	if !dp.pending.alive(d) || dp.behindCut(d) || dp.partners.reached(d) {
 		return false
 	}
 	known, listed := dp.Trust.Members(d.stream.Recipient)
@@ -172,7 +177,7 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	if relocated && len(waiting) > 0 {
 		dp.again.Earn(dp.Env.Now, 2)
 	}
-	dp.offerAll(waiting)
+	dp.offerAll(waiting, relocated && widened)
 	if len(waiting) > 0 {
 		dp.Env.Set(new(env.Timer), 2*dp.Env.Timeout(), func() { dp.confirm(waiting, relocated) })
 	}
@@ -181,10 +186,12 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	}
 }
 
-func (dp *dispatcher) offerAll(waiting []*pendingDelivery) {
+// offerAll offers what has waited for a census, which may replace one that has misled this node.
+func (dp *dispatcher) offerAll(waiting []*pendingDelivery, misled bool) {
 	for _, d := range waiting {
 		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn
 		if due && dp.pending.alive(d) && d.held > 0 {
+			d.misled = misled && d.offered && d.kept && !dp.partners.reached(d)
 			dp.offer(d, nil)
 		}
 	}
@@ -193,7 +200,10 @@ func (dp *dispatcher) offerAll(waiting []*pendingDelivery) {
 // confirm asks round the relays' leaders if the members that were found have given no receipt, since any relay can give
 // the census of a past key. The neighbour of a dark section answers for it too, so a first census gets the cheapest question.
 func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
-	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return dp.pending.alive(d) && d.held > 0 && !dp.behindCut(d) })
+	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool {
+		explained := dp.behindCut(d) || dp.partners.reached(d)
+		return dp.pending.alive(d) && d.held > 0 && !explained
+	})
 	if i < 0 || dp.Env.Lagging() {
 		return
 	}
@@ -202,7 +212,7 @@ func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
 		effort = trust.Widest
 	}
 	dp.Relay.Allow(recipient, int(effort))
-	dp.Trust.Confirm(recipient, effort, func() { dp.offerAll(offered) })
+	dp.Trust.Confirm(recipient, effort, func() { dp.offerAll(offered, true) })
 }
 
 // widenSearches asks again for the destinations of this member's turn. One that lies behind a hostile leader looks just
@@ -268,7 +278,7 @@ func (dp *dispatcher) unwidened() (deliveries []*pendingDelivery, sought int) {
 // neediest returns a delivery of this member's turn that waits for a search, an accepted one if there is any, or nil.
 func (dp *dispatcher) neediest(s *search) (found *pendingDelivery) {
 	for _, d := range s.waiting {
-		if dp.pending.alive(d) && d.offered && (found == nil || d.kept) {
+		if wanted := d.offered && !dp.partners.reached(d); dp.pending.alive(d) && wanted && (found == nil || d.kept) {
 			found = d
 		}
 	}
