@@ -50,7 +50,9 @@ On four nodes, by the commands:
 
 With mailboxes of 2 MiB, 75 jobs of 60 kB filled the list at 34. The others waited in the owner's mailbox, and all moved on as the list was retried.
 
-`lanternet-lab sim --jobs` passed seeds 1001 to 1160. It runs the queue and the receipts of its copies. The removals of a dead list have a random test of their own, and TypeScript's queue has only tests on real nodes.
+`lanternet-lab sim --jobs` passed seeds 1001 to 1160, and 2001 to 2200. Seed 2122 failed at first, since the run's own tidying discarded jobs that it then waited for. It discards none now.
+That seed also showed a reader that got its mail a minute late: a loss of power had left its drain waiting on two dead connections. The simulator has no pings on those, so real nodes may do better. That was not tried.
+The simulator runs the queue and the receipts of its copies. The removals of a dead list have a random test of their own, and TypeScript's queue has only tests on real nodes.
 
 ## What was wrong at first
 

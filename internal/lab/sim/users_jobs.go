@@ -63,7 +63,8 @@ func (r *jobRun) settle() {
 		d.session.disk.failing = false
 	}
 	r.demand((*session).unfinished)
-	r.consumer.makeRoom()
+	consumer := r.consumer.present()[0].session
+	consumer.do(consumer.removeLost) // and discards nothing, since every job is owed its end
 	r.demand(func(s *session) string {
 		for _, l := range r.consumer.inbound {
 			if l.receipt && l.spared() && !r.hasEnded(l) {
