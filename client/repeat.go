@@ -33,7 +33,8 @@ type Original struct {
 
 // Repeat sends a letter of Client.Send through a client of the same identity, as a backup of its signer would, and
 // waits for its receipt. It is the same letter, so it arrives once. Any other payload is refused, if there is an ID.
-// Nothing is saved, and after an error the letter may still arrive.
+// Nothing is saved, and after an error the letter may still arrive. A signer that is still sending must have Config.Hold,
+// or its later letters may lose their order with other clients' mail.
 func (o Original) Repeat(ctx context.Context, c *Client, payload []byte) (Delivery, error) {
 	if mail.NeedsEnvelope(payload) {
 		return o.RepeatPost(ctx, c, mail.Envelope{Size: int64(len(payload))}, bytes.NewReader(payload))

@@ -3,11 +3,13 @@ package client_test
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
 func (w *world) replay() { w.do(func() { w.replayed = true }) }
@@ -83,6 +85,27 @@ func TestANewClientSaysThatItWaitsForTheAnchors(t *testing.T) {
 		err := w.open(client.Config{Nodes: []string{"http://given"}}).Connect(w.within(time.Minute))
 		if !errors.Is(err, client.ErrUntimed) || !strings.Contains(err.Error(), "the anchors have not confirmed") {
 			w.Errorf("it says: %v", err)
+		}
+	})
+}
+
+func TestANewClientAsksForItsSectionWhileTheAnchorsAreAsked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		start := time.Now()
+		var asked atomic.Int64
+		note := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+			asked.CompareAndSwap(0, int64(time.Since(start))) // the question about the clock passes by
+			honest(request, emit)
+		}
+		const trip = 100 * time.Millisecond
+		w.do(func() {
+			for _, anchor := range w.chain.Network.Latest().Anchors {
+				n := w.node(anchor.API)
+				n.conduct, n.roundTrip = note, trip
+			}
+		})
+		if w.connected(client.Config{}); time.Duration(asked.Load()) > trip {
+			w.Errorf("an anchor is asked after %v", time.Duration(asked.Load()))
 		}
 	})
 }

@@ -38,6 +38,19 @@ A newcomer *needs* about a quarter of a second. The rest is the ancestry, which 
 
 With 25 seats, a start takes 1,078 bytes, and its census 2,488. A base takes 2,721 bytes with its path in a table of 8,192 sections, and 2,080 with a certificate for it alone.
 
+### Two questions at once
+
+A new client asked the anchors about its clock, and only then for its section. It now asks both together, and holds the proof back until the clock is confirmed. A wrong clock wastes one page.
+
+In the simulator, 61 new clients each sent one message across eight sections, with delays of up to 110 ms:
+
+| First receipt | p10 | Median | p90 | Worst |
+|---|---|---|---|---|
+| In turn | 0.82 s | 1.01 s | 1.23 s | 1.52 s |
+| Together | 0.70 s | 0.85 s | 1.03 s | 1.35 s |
+
+What is left is the connection to an anchor, that anchor's question to the section, the connection to a member, and the message. This was not timed on real processes.
+
 ## The options
 
 ### A start

@@ -260,21 +260,34 @@ type fetch struct {
 	homeFetched bool
 	// doubted says that one trail was not enough, so that it needs the table as if its key had expired.
 	doubted bool
+	// timing says that the anchors are being asked about the clock. A page that comes meanwhile waits in early.
+	timing bool
+	early  func()
 }
 
 // fetch asks a node for pages of proof until the newest key that holds target counts.
 func (t *trust) fetch(sc *scope, from *member, target address.Address, spent *Cost, then func(error)) {
-	if t.untimed || t.verifier.Ahead(t.m.now) && !t.live(t.verifier.Head(target)) {
-		t.checkClock(sc, from, func(err error) {
-			if t.untimed {
-				then(cmp.Or(err, ErrUntimed))
-			} else {
-				t.page(sc, from, target, spent, then)
-			}
-		})
+	f := &fetch{trust: t, scope: sc, from: from, spent: spent, then: then}
+	if jumped := t.verifier.Ahead(t.m.now) && !t.live(t.verifier.Head(target)); !t.untimed && !jumped {
+		f.begin(target)
 		return
 	}
-	t.page(sc, from, target, spent, then)
+	t.checkClock(sc, from, func(err error) {
+		switch {
+		case t.untimed:
+			then(cmp.Or(err, ErrUntimed))
+		case !f.timing:
+			f.begin(target)
+		case f.early != nil:
+			f.timing = false
+			f.early()
+		default:
+			f.timing = false
+		}
+	})
+	if f.timing = t.untimed && target == t.home; f.timing {
+		f.begin(target) // a new client's first receipt waits for both
+	}
 }
 
 // checkClock has a node ask the anchors whether the machine's clock is right, and if so goes back to it.
@@ -294,9 +307,10 @@ func (t *trust) checkClock(sc *scope, from *member, then func(error)) {
 	})
 }
 
-// page is the rest of a fetch.
-func (t *trust) page(sc *scope, from *member, target address.Address, spent *Cost, then func(error)) {
-	f := &fetch{trust: t, scope: sc, from: from, spent: spent, then: then, began: t.m.now, section: t.verifier.Head(target).Prefix, homeFetched: target == t.home}
+// begin is the rest of a fetch.
+func (f *fetch) begin(target address.Address) {
+	t := f.trust
+	f.began, f.section, f.homeFetched = t.m.now, t.verifier.Head(target).Prefix, target == t.home
 	f.held = t.verifier.Head(target).Ref
 	lapsed := !t.live(t.head())
 	// A checkpoint is what keeps a node from leaving out the other side of a merge.
@@ -331,6 +345,10 @@ func (f *fetch) askPage() {
 }
 
 func (f *fetch) takePage(page call.Proved, err error) {
+	if f.timing {
+		f.early = func() { f.takePage(page, err) }
+		return
+	}
 	if err == nil && !page.Key.Prefix.Contains(f.request.Address) {
 		err = fmt.Errorf("%w: the proof is for another section", chain.ErrInvalid)
 	}
