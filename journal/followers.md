@@ -52,7 +52,9 @@ Held messages could guess, but should not. A gateway's copies repeat each other'
 | Before | 450 | 726 | 968 | 50.1 |
 | After | 446 | 497 | 968 | 47.9 |
 
-Ten seconds without a handover have a p99 of 492 ms.
+Ten seconds without a handover have a p99 of 492 ms, so handovers set what is left. Proposals and votes are 36 of the frames.
+
+`speed-hot.json` then had a p99 of 697 ms in the simulator, with a core for each node, and polls were not among its seven commonest frames. The old build was not run there.
 
 ## What it costs
 
