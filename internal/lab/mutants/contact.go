@@ -48,7 +48,7 @@ func firstContact() []mutant {
 	}, {
 		"base: an anchor that lets distant keys lapse", "internal/protocol/trust/trust.go",
 		"\tt.Anchor.patrol()\n", "",
-		simulated("TestAnAnchorKeeps"), "its key of section",
+		inPackage("protocol/core", "TestAnAnchorFetchesAKey"), "still holds the first key",
 	}, {
 		"base: leavers that take the ancestry with them", "internal/protocol/roster/leaver.go",
 		" && l.trust.Needed()", " && false",

@@ -35,7 +35,7 @@ func rescues() []mutant {
 	}, {
 		"rescue: no section keeps a checkpoint for an anchor", "internal/protocol/trust/checkpoints.go",
 		"!recent(own.Key) || ", "len(terms.Anchors) > 1 || ",
-		simulated("TestAnchorsReturn/WithEmptyDisks/0_1_2_3/2"), "still untrusted",
+		inPackage("protocol/core", "TestAnIdleSectionKeeps"), "has no checkpoint",
 	}, {
 		"rescue: a successor expires while the operators sign", anchor,
 		"!voted && r.expiredUnused(m)", "!voted && false",

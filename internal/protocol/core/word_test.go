@@ -131,6 +131,29 @@ func TestAnchorsWord(t *testing.T) {
 	}
 }
 
+// No mail passes, so nothing else has a section ask the anchors.
+func TestAnIdleSectionKeepsACheckpointForItsAnchor(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 1, func(config *genesis.Config) {
+		config.Links, config.Nodes[seats].Anchor = 12, true
+	})
+	key := w.changeKey(w.nodes[:seats])
+	if w.reopen(w.nodes[1]).CheckpointFor(key) == nil {
+		t.Error("the anchor's peer has no checkpoint")
+	}
+}
+
+func TestAnAnchorFetchesAKeyThatIsNotAnnounced(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 2, func(config *genesis.Config) { config.Params.Renewal = 5 * time.Minute })
+	w.pass = dropping[*peer.Announce]()
+	far := w.status(w.nodes[3*seats]).Ref
+	w.run(w.Params.Renewal + 2*w.Params.Grace)
+	if w.reopen(w.nodes[0]).Head(far.Prefix.First()).Generation <= far.Generation {
+		t.Error("the anchor still holds the first key")
+	}
+}
+
 // The members hold the last link of each distant section, with no trail, and their table has the key before that.
 func TestAProofThatAMemberLacks(t *testing.T) {
 	t.Parallel()
