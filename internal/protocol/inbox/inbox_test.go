@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // destination is the leader of a section, to which a member of another brings two messages.
@@ -85,6 +86,27 @@ func TestAParcelDoesNotWaitForItsCertificateForEver(t *testing.T) {
 	d.certify(d.mail.Certificate)
 	if d.held() != 0 {
 		t.Error("the parcel was still in the cache")
+	}
+}
+
+func TestAParcelOutlastsTheSeatOfTheMemberThatHeldIt(t *testing.T) {
+	for _, certified := range []bool{false, true} {
+		d := newDestination(t)
+		if d.bring(); certified {
+			d.certify(d.mail.Certificate)
+		}
+		own := d.Atlas.Own()
+		own.Roster = slices.DeleteFunc(slices.Clone(own.Roster), func(key quorum.PublicKey) bool { return key == d.Key })
+		if d.Rounds.Changed(); !certified {
+			d.certify(d.mail.Certificate)
+		}
+		packets := atlastest.All[*peer.Packet](d.Run(0))
+		if len(packets) == 0 {
+			t.Fatalf("with its certificate %v, the parcel is dropped", certified)
+		}
+		if offer, _ := peer.DecodeAs[*peer.Parcel](packets[0].Body); offer == nil || offer.Token != 1 {
+			t.Errorf("the members get %+v", offer)
+		}
 	}
 }
 
