@@ -185,3 +185,31 @@ func TestALeaderAloneThrottlesAMemberOnlyForSeconds(t *testing.T) {
 		t.Error("the member stays throttled without a quorum")
 	}
 }
+
+func TestALinkWaitsForNoMemberThatMailDoesWithout(t *testing.T) {
+	t.Parallel()
+	w := newRealNetwork(t, 0, 1)
+	far := w.nodes[1] // the longest seated are otherwise preferred
+	w.delays = func(from *node, to quorum.PublicKey) []time.Duration {
+		if from == far || to == far.Key {
+			return []time.Duration{50 * time.Millisecond}
+		}
+		return []time.Duration{5 * time.Millisecond}
+	}
+	for i := range 6 {
+		w.call(w.nodes[0], call.Send{Messages: w.from(application("ann", 0), application("bob", 0), fmt.Sprint(i)).write(1, 1)})
+		w.run(time.Second)
+	}
+	var link *peer.Linked
+	w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+		if linked, ok := m.(*peer.Linked); ok {
+			link = linked
+		}
+		return true
+	}
+	seat := w.status(far).Key.Roster.Seat(far.Key)
+	w.turn(w.nodes[len(w.nodes)-1], core.Leave{})
+	if w.run(3 * time.Second); link == nil || !link.Certificate.Joint || link.Certificate.Signers.Has(seat) {
+		t.Errorf("the far member has seat %d, and the link is %+v", seat, link)
+	}
+}

@@ -96,7 +96,7 @@ func (h *Handover) makeSteps(unfinished *compaction) {
 	h.fetcher = &fetcher{repair: p.Repair, term: t}
 	h.timeouts = &timeouts{env: e, term: t, health: s.Health}
 	h.linker = &linker{
-		env: e, atlas: p.Atlas, trust: p.Trust, term: t, merge: s.Merge,
+		env: e, atlas: p.Atlas, trust: p.Trust, term: t, merge: s.Merge, leaders: s.Leaders,
 		early: map[quorum.PublicKey]*peer.LinkVote{}, compaction: unfinished,
 	}
 	h.preparer = &preparer{

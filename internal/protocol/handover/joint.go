@@ -33,18 +33,27 @@ func (l *linker) commit() *quorum.Commitment {
 	return l.commitment
 }
 
-// plan chooses the signers, among those who will stay if it can. It takes the
-// oldest members, who are the likeliest to sign the next link too: a verifier pays for each new set.
+// plan chooses the signers, among those who will stay if it can. It prefers those that vote on mail, who are near
+// the member that needs the link first. Of equals it takes the oldest, who are the likeliest to sign the next link too:
+// a verifier pays for each new set.
 func (l *linker) plan(p *successor.Proposal, offered map[quorum.PublicKey]*quorum.Commitment) *quorum.Plan {
 	var signers quorum.Seats
 	var commitments []quorum.Commitment
 	members := l.term.Roster
 	gone := p.Gone(members)
-	for _, leavers := range []bool{false, true} {
-		for seat, member := range members {
-			c := offered[member]
-			if c != nil && slices.Contains(gone, member) == leavers && signers.Len() < members.Quorum() {
-				signers, commitments = signers.With(seat), append(commitments, *c)
+	var willing, staying quorum.Seats
+	for seat, member := range members {
+		if offered[member] != nil {
+			willing = willing.With(seat)
+		}
+		if !slices.Contains(gone, member) {
+			staying = staying.With(seat)
+		}
+	}
+	for _, preferred := range []quorum.Seats{willing & staying & l.leaders.Panel, willing & staying, willing} {
+		for seat := range (preferred &^ signers).All() {
+			if signers.Len() < members.Quorum() {
+				signers, commitments = signers.With(seat), append(commitments, *offered[members[seat]])
 			}
 		}
 	}

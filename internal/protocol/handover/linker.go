@@ -6,6 +6,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/leader"
 	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/term"
@@ -24,11 +25,12 @@ const (
 // linker turns the decided statement into a link, with a quorum's signatures, and hands the link to the atlas.
 // A member signs only the statement that its agreement has decided, so a key has one successor.
 type linker struct {
-	env   *env.Env
-	atlas *atlas.Atlas
-	trust *trust.Trust
-	term  *term.Term
-	merge *merge.Merge
+	env     *env.Env
+	atlas   *atlas.Atlas
+	trust   *trust.Trust
+	term    *term.Term
+	merge   *merge.Merge
+	leaders *leader.Leaders
 
 	early    map[quorum.PublicKey]*peer.LinkVote // that came before the decision
 	tally    *quorum.Tally

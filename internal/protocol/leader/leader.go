@@ -47,6 +47,8 @@ const (
 // Leaders is one node's view of who leads its section and its neighbours.
 type Leaders struct {
 	Failover Failover
+	// Panel is the seats that the leader has last asked to vote in place of all. They are the nearest to it.
+	Panel quorum.Seats
 
 	env   *env.Env
 	atlas *atlas.Atlas
@@ -131,6 +133,11 @@ func (l *Leaders) Heard(node quorum.PublicKey, m peer.Message) {
 				h.coordinated = l.env.Now
 				l.Failover.noteProposal(l.env.Cause.Bytes)
 				h.proposed(l.env.Now, proposal)
+				own := l.atlas.Own()
+				chosen := proposal.Key == own.Ref && proposal.Voters.Len() < len(own.Roster)
+				if chosen && proposal.Voters != l.Panel && l.Leader().Key == node {
+					l.Panel = proposal.Voters
+				}
 			}
 		}
 	}
