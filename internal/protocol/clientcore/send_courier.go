@@ -162,6 +162,9 @@ func (k *courier) step(now time.Time) time.Time {
 		return now
 	}
 	r.offers = slices.DeleteFunc(r.offers, func(f *offer) bool { return f.last <= k.delivered.Number })
+	if last := k.settled(); len(r.offers) == 0 && last > k.delivered.Number && len(k.holders(last)) == 0 {
+		r.offers = []*offer{{last: last, at: now, upload: new(upload)}} // it is not sent again, so its receipt is asked for
+	}
 	if len(r.offers) == 0 && !r.latest.IsZero() { // its work is done, and the member may have been a stopgap
 		k.setRoute(nil)
 		return now
