@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -12,20 +13,23 @@ import (
 // the leader suspected, the member takes its work back, and has the others probe too. Suspicion is no demotion: a leader
 // that was only slow leads again as soon as it confirms.
 
-// A proposal of bulkBytes to every member can fill a leader's line for longer than a probe may take. The section is
-// taken to carry more of those for bulkFor.
-const bulkBytes, bulkFor = 128 << 10, 10 * time.Second
+const (
+	// A run of bulkBytes or more, to every member, can fill a slow line for bulkFor. Several add up, to slowFor.
+	bulkBytes, bulkFor = 16 << 10, 3 * time.Second
+	// A confirmation that is late, and comes all the same, shows that silence means little here. That holds for slowFor.
+	slowFor = time.Minute
+)
 
 // Failover moves a node's mail from a leader that has fallen silent, or that is leaving.
 type Failover struct {
 	env     *env.Env
 	leaders *Leaders
 
-	timer    env.Timer // until the leader must have confirmed
-	warned   time.Time // when a member last said that the leader is silent
-	bulkEnds time.Time
-	silent   []quorum.PublicKey
-	retired  bool // the node is leaving, and has no score
+	timer   env.Timer // until the leader must have confirmed
+	warned  time.Time // when a member last said that the leader is silent
+	excused time.Time // until when silence may be a full line
+	silent  []quorum.PublicKey
+	retired bool // the node is leaving, and has no score
 }
 
 // Overdue is how long a member waits for its leader's answer before it calls CheckIfQuiet.
@@ -35,7 +39,7 @@ func (f *Failover) Overdue() time.Duration { return f.env.Timeout() * 2 / 5 }
 // heard at work, or if full machines or a full line may explain the silence.
 func (f *Failover) CheckIfQuiet(leader quorum.PublicKey) {
 	now := f.env.Now
-	if f.env.Loaded() || now.Before(f.bulkEnds) || f.leaders.WorkedSince(leader, now.Add(-f.Overdue()/2)) {
+	if f.env.Loaded() || now.Before(f.excused) || f.leaders.WorkedSince(leader, now.Add(-f.Overdue()/2)) {
 		return
 	}
 	f.leaders.Check(leader)
@@ -44,10 +48,18 @@ func (f *Failover) CheckIfQuiet(leader quorum.PublicKey) {
 	}
 }
 
-// noteProposal notes the size of a member's proposal.
-func (f *Failover) noteProposal(bytes int) {
+// Stored notes the size of some new mail, which this member or another has had to send to the section.
+func (f *Failover) Stored(bytes int64) {
 	if bytes >= bulkBytes {
-		f.bulkEnds = f.env.Now.Add(bulkFor)
+		now := f.env.Now
+		f.excused = timer.Earlier(timer.Later(f.excused, now).Add(bulkFor), now.Add(slowFor))
+	}
+}
+
+// noteConfirmation notes how long a member has taken to answer a probe.
+func (f *Failover) noteConfirmation(took time.Duration) {
+	if took > f.env.Timeout()/2 && took < longestBehind {
+		f.excused = f.env.Now.Add(slowFor)
 	}
 }
 

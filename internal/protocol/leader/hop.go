@@ -181,6 +181,7 @@ func (l *Leaders) Confirmed(from quorum.PublicKey, m *peer.Confirm) {
 	}
 	h.confirmed, h.took, h.asked, h.lost = l.env.Now, l.env.Now.Sub(h.asked), time.Time{}, false
 	if s == l.atlas.Own() {
+		l.Failover.noteConfirmation(h.took)
 		return
 	}
 	if hop, known := l.hop(s); known && hop.Key != from && slices.Contains(l.crewOf(s), from) {

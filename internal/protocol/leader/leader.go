@@ -131,7 +131,6 @@ func (l *Leaders) Heard(node quorum.PublicKey, m peer.Message) {
 			h.worked = l.env.Now
 			if proposal, ok := m.(*peer.Propose); ok {
 				h.coordinated = l.env.Now
-				l.Failover.noteProposal(l.env.Cause.Bytes)
 				h.proposed(l.env.Now, proposal)
 				own := l.atlas.Own()
 				chosen := proposal.Key == own.Ref && proposal.Voters.Len() < len(own.Roster)

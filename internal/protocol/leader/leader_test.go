@@ -262,8 +262,7 @@ func TestAllLeaveASilentLeaderThatOneHasChecked(t *testing.T) {
 func TestALeaderWhoseLineMayBeFullIsNotLeft(t *testing.T) {
 	w := newWorld(t).settled()
 	m := w.members[0]
-	m.Env.Cause.Bytes = 1 << 20
-	m.Heard(w.key(middle), &peer.Propose{})
+	m.Failover.Stored(64 << 10)
 	w.members[middle].deaf = true
 	w.run(time.Second)
 	m.Failover.CheckIfQuiet(w.key(middle))
