@@ -29,6 +29,10 @@ So inheritance, the download mark, and durability after a power cut are unchecke
 Two constants overflowed, and one comparison of times was cut to an `int`. A Merkle tree there has at most 2^26 records. Three seeds of the simulator (7, `--users` 11, `--turmoil` 3) gave the same traces built for 386 as for amd64.
 Four ARM nodes under QEMU carry messages and files. QEMU has no io_uring, so that path is only compiled.
 
+**`make emulated` has failed in one of two runs on ARM.** A new gateway's first message was still pending after 120 s, and was delivered once after a restart. A dump of another such gateway showed it searching for its key log's identity.
+That takes 65,536 key derivations on average, and one takes 430 µs there, against 12 µs on amd64. So the search takes about 30 s, and by calculation over 120 s in one run of fifty or more.
+The search must give the identity that earlier releases found, so it cannot be made shorter. It could use all cores, which was not built. The test keeps its limit.
+
 ## `up`
 
 25 nodes take 1.2 GB on ext4, nearly all of it room that they hold in reserve.
