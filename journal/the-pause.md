@@ -28,6 +28,8 @@ The workloads are `steady.json` and `world.json` with 76 nodes, 36 messages a se
 | c2308029 | 799 ms | 1,647 ms | 777 ms | 1,862 ms |
 | The leader for mail counts votes too | 705 | 1,432 | 659 | 1,552 |
 | One large message no longer keeps all evidence from a description | 649 | 1,388 | 644 | 1,623 |
+| Other work, on keys above all | | | 668 | 1,503 |
+| The members that vote on mail sign the link, in place of the oldest | | | 613 | 1,455 |
 
 The leader for mail is central, and is the first to need the link. It has no say in what is proposed, and the agreement's leader still counts, so a hostile one costs nothing. By count it adds about 180 frames to a handover.
 
@@ -49,6 +51,11 @@ Every rule in package `recovery` that speaks of a decision would have to speak o
 
 **A try that failed.** Descriptions first carried as many bodies as fitted. The leader then checked a part of each report's junk one signature at a time, lost its round, and `TestJunkOnManyStreamsDoesNotLengthenThePause` paused for 17 s.
 
+## Splits and merges
+
+A parcel that waited for its round was dropped if the new key took its holder's seat, or its half of the section. The holder now passes it on as an offer. In one merge that took the longest wait of mail for the side that yields from 4.3 s to 2.8.
+That side is still sealed for 2.3 s. Its clients then take 0.9 s more, since they try its former members in turn, and those refuse even `Prove` at first.
+
 ## A hot section
 
 [The throttle](junk.md) passes about 650 small messages a second, and lets members differ by 235. At 3,000 a second they differ by more, through mail in flight alone. So all copied each other, under the throttle.
@@ -67,7 +74,9 @@ The workload has 280 nodes, and 3,000 messages a second to one recipient, whose 
 | Before | A fifth of the rate for over 12 s, with no seal | 11.2 s |
 | Drain once a quorum has the first snapshot | The drain ran out, and all copied as before | |
 | Drain once all have it. It comes with the top 256 nodes of its tree, which had taken nine round trips. | 1.5 s | 3.2 s |
+| Wait for no reserve's `Ready` meanwhile | 1.1 s | The run was cut short |
 
+The aim was 1 s. The 1.1 s had the agreement's leader at the central site, and a far one should add 0.3 s (calculated).
 A drain costs a section that is only just hot about 0.2 s more than the throttle would. One liar still makes all copy each other, and so does a member that is over 2 s behind with the first snapshot.
 
 ## A leader that fails
@@ -77,14 +86,18 @@ A drain costs a section that is only just hot about 0.2 s more than the throttle
 | Failure | p90, p99, longest before | After |
 |---|---|---|
 | None | 474, 538, 556 | |
-| A leave | 495, 1,025, 1,520 | 509, 1,084, 1,312 |
-| A kill | 493, 664, 1,730 | |
-| A power cut | 943, 2,379, 3,613 | 540, 1,646, 2,703 |
+| A leave | 495, 1,025, 1,520 | 500, 819, 1,162 |
+| A kill | 493, 664, 1,730 | 489, 634, 1,600 |
+| A power cut | 943, 2,379, 3,613 | 550, 1,613, 2,730 |
+
+The later figures include other work on keys and retransmissions. Without that, a leave had 509, 1,084 and 1,312, and a power cut 540, 1,646 and 2,703.
 
 A kill breaks connections, and was handled at once already. After a power cut each member had waited a timeout, probed, and moved on the next whole second. Mail that was certified waited two timeouts.
 Now a member probes after 0.4 of a timeout, moves as soon as the probe is late, and has the others probe. That is suspicion and no demotion, so a slow leader leads again with its next confirmation.
 
-**A try that failed.** At first this also applied while large messages filled the leader's line. Members left it three times as often, and `TestOneLiarDoesNotHoldUpABusySection` had a wait of 5.1 s, from 1.4. A bulky proposal now turns it off for 10 s.
+**A try that failed.** At first this also applied while large messages filled the leader's line. Members left it three times as often, and `TestOneLiarDoesNotHoldUpABusySection` had a wait of 5.1 s, from 1.4. A proposal of 128 KiB then turned it off for 10 s.
+That was too little: on lines of 4 Mbit/s members still left working leaders, and a message waited 38 s. Nor did a lower bound help, since a member that is fed in pieces hears few large proposals.
+Now each run of 16 KiB that a member stores turns it off for 3 s more, and a late confirmation for a minute. With the mail of `steady.json` that is about half of the time (calculated), and the old waits then apply.
 
 What is left is mail for the section. A neighbour asks its hop to confirm once in a timeout, and a parcel that goes between two such questions waits for its source's retransmission. To ask four times as often would add about 4% to all frames (calculated).
 

@@ -61,4 +61,7 @@ nothing else tells a slow line before it is full. At 4 Mbit/s the test had passe
 | Beyond the line's room, but never a lone run | 21 to 42 s | 4 | 33 to 97 s |
 | Beyond the line's room, as now | 21 to 30 s | 0 | 26 to 60 s |
 
+With seed 1, builds of one day gave 22 to 42 s at 4 Mbit/s, so that test still passes by chance. Two more tries did not help, with seeds 1 to 4, where the build gave 23 to 28 s.
+A least room of 70 KiB gave 18 to 33 s, and letting small sends past a full window 20 to 34 s.
+
 **Known issue.** On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost.
