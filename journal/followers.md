@@ -63,6 +63,10 @@ Ten seconds without a handover have a p99 of 492 ms, so handovers set what is le
 - Followers that are handed back after a rollback of both sections wait for the reader, as a stream's last guess did.
 - A lift signs and saves all the stream's guesses again.
 
+## Seeds
+
+With each person's second device a minute ahead and its third 200 ms (`device.lead`, set for the run), `--turmoil` passed 810001 to 810120, and 69 of 830001 to 830070. Seed 830053 missed P4 at a435dbaa: certified mail waited about 22 s for a split to be decided, and no rank was refused. Why that took so long was not traced. `--users` passed 820001 to 820040.
+
 ## Mistakes
 
 - The first model let a client announce without limit, and ran to 216 million states before a rank overflowed.
