@@ -83,6 +83,32 @@ It halved the later turns, and saved about 1% of the CPU. It was not kept: on bu
 
 **Sections that are themselves cut in two gain nothing,** since no neighbour finds them dark, and they cannot sign. [CR1](bugs/CR1.md) and [CA1](bugs/CA1.md) have the tries for those.
 
+## A slow destination after the healing
+
+With all the above but the last two changes, the stand-in failed on 100 real machines that were a sixth slower than before. 395 messages were late, nearly all for two slow sections.
+Wide questions and their answers stayed at 30,000 frames a second for 20 s. The simulator's even machines had hidden that: its backlogs were in before the excuses ran out.
+
+An excuse ends a few seconds after the healing, and every standby of every source then takes its turn at whatever is left. A narrow search that took over *T* went to the widest, and so did each search for a census that had not changed.
+All that landed on the slow destination, whose leader also dialled each standby.
+
+| Change | Why P4 holds |
+|---|---|
+| A standby asks its leader for the census before the relays. | Any relay could give a past census too. A silent leader costs no time, since the wide question leaves when it did. |
+| A standby's offer asks for a `Confirm`, and one that gets it asks no wider. | One of the holders faces an honest node of any live census. If that has gone, the holder finds the new census and offers to over a third of it. |
+| A loaded leader ignores an offer of mail that it is recording, or for which it has just asked. | In the second case the member that passed the offer on stands in, as it does for a hostile leader. |
+
+The simulator starved 30% of 25 machines from just before the healing, under heavy churn. That is harsher than the real run, and leaves every section near the edge of its quorum. Each figure is one run.
+
+| From 10 s to 20 s after the healing | Before | The first two | All three |
+|---|---|---|---|
+| Frames a second that start with a routed question | 2,056 | Under 1,034 | 976 |
+| Ends of handshakes a second | 2,112 | 1,847 | 1,665 |
+| Cores, which are 8.2 without a fault | 13.2 | 12.6 | 12.0 |
+| p99 of the mail that was sent then (s) | 12.4 | 13.4 | 16.5 |
+
+So the questions halved, but that run's waits did not improve. `TestOutage` has a lone slow destination, to which the standbys now send no wide question.
+The standbys' offers themselves are left: about 770 a second there. Each costs the destination a handshake, and perhaps a round in its leader's place. The next step is an excuse for a slow destination too, which its own quorum would sign over the nonce once it holds the mail.
+
 ## The first design
 
 *T* is the timeout, which is 1 s on calm machines. S is the source, D the destination, and N any neighbour of D.

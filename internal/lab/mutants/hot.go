@@ -27,6 +27,10 @@ func darkBugs() []mutant {
 		"hint = dp.Leaders.Leader().Key", "hint = trust.Nobody",
 		inPackage("protocol/core", "Outage/SlowDestination"), "copies of wide packets",
 	}, {
+		"dark: a loaded leader dials every standby", "internal/protocol/inbox/parcel.go",
+		"case in.repeats(m, packet.Passed):", "case in.repeats(m, packet.Passed) && false:",
+		inPackage("protocol/core", "Outage/LoadedLeader"), "the leader greeted",
+	}, {
 		"dark: nothing excuses a turn", "internal/protocol/outbox/turns.go",
 		", t.dispatcher.auditor.Excused(d.stream.Recipient):", ":",
 		inPackage("protocol/core", "Outage/CostsNoTurns"), "the members took up",

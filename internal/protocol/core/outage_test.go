@@ -74,6 +74,7 @@ func TestOutage(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *outage){
 		"CostsNoTurnsOnEitherSide":            costsNoTurns,
 		"OldExcusesDelayNoMail":               oldExcusesDelayNoMail,
+		"ALoadedLeaderDialsFewStandbys":       loadedLeaderDialsFew,
 		"ASlowDestinationGetsNoWideQuestions": slowDestination,
 		"ACutOffTheRouteExcusesNoTurn":        cutOffTheRoute,
 		"MailThatHasAWayRoundIsNotHeldUp":     mailWithAWayRound,
@@ -208,6 +209,27 @@ func slowDestination(t *testing.T, w *outage) {
 	}
 	w.pass = pass
 	if took := w.timeUntil(ids); took > 2*timeout {
+		t.Errorf("afterwards the message took %v", took)
+	}
+}
+
+// No vote of 11 arrives, so its leader's round for the message stays open while the members of 00 take their turns.
+func loadedLeaderDialsFew(t *testing.T, w *outage) {
+	destination, pass, greeted := w.sections[3], w.pass, map[quorum.PublicKey]bool{}
+	w.runStrained(justLoaded, 5*time.Second, destination...)
+	leader := w.leaderAmong(destination)
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if is[*peer.Greeting](m) && from == leader {
+			greeted[to] = true
+		}
+		return (!is[*peer.Vote](m) || !among(destination, to)) && pass(from, to, m)
+	}
+	ids := w.sendTo(0, 3, 1)
+	if w.runStrained(justLoaded, 5*time.Second+realLap, destination...); len(greeted) > 3 || w.takeovers() < realSeats/2 {
+		t.Errorf("the leader greeted %d members in %d turns", len(greeted), w.takeovers())
+	}
+	w.pass = pass
+	if took := w.timeUntil(ids); took > 5*timeout {
 		t.Errorf("afterwards the message took %v", took)
 	}
 }
