@@ -106,7 +106,8 @@ The simulator starved 30% of 25 machines from just before the healing, under hea
 | Cores, which are 8.2 without a fault | 13.2 | 12.6 | 12.0 |
 | p99 of the mail that was sent then (s) | 12.4 | 13.4 | 16.5 |
 
-So the questions halved, but that run's waits did not improve. `TestOutage` has a lone slow destination, to which the standbys now send no wide question.
+So the questions about halved, but that run's waits did not improve. `TestOutage` has a lone slow destination, to which the standbys now send no wide question.
+[Relaying no offer in a turn](healing-no-relayed-offer.patch) gave 1,333 questions, 1,686 ends and 12.6 s, and was not kept.
 The standbys' offers themselves are left: about 770 a second there. Each costs the destination a handshake, and perhaps a round in its leader's place. The next step is an excuse for a slow destination too, which its own quorum would sign over the nonce once it holds the mail.
 
 ## The first design

@@ -10,6 +10,7 @@ State: open.
 
 **Fix.** Four of the old demands are met again, and are ordinary checks: those of `TestSilentRelaysAreGoneRound`, `TestAPacketIsSentAnotherWayOnceAndNotWhenItIsOld`, and, with [K42](K42.md), the two that a leader which dawdles is left.
 So is that of `TestOneClientsLongRunsHoldUpNoOtherHostOnFullMachines`, where one client had an honest leader barred 22 times. Its long runs kept the window shut for longer than the members wait. A leader now admits one send of each member in every 8 s, even beyond its window (`outbox/owed.go`).
+`TestAllMailForASectionThatIsCutOffIsAcceptedDespiteStuffers` has passed since about the time that [excuses](../healing-by-destination.md) came. The cause was not traced.
 That of `claim_busy` is [LA5](LA5.md). None was tried for the rest. A loaded member must leave a leader that gives it no turn for 16 s if its other calls are to meet P4, so the demands for longer patience and no bar conflict with `TestBusyMembersLeaveALeaderThatGivesThemNoTurn`.
 
 **Test.** These are expected to fail. Most are in the two files `former_demands_test.go`.
@@ -17,7 +18,6 @@ That of `claim_busy` is [LA5](LA5.md). None was tried for the rest. A loaded mem
 | Test | It demands | It finds |
 |---|---|---|
 | `TestOnlyTwoSmallPacketsAskAfterASlowParcel` | 2 packets | 8 |
-| `TestAllMailForASectionThatIsCutOffIsAcceptedDespiteStuffers` | All of 200 within 30 s | Up to 6 wait for the healing |
 | `TestAMemberThatIsSilentForAMomentIsNotSentTheMessageAgain` | 1 send | 3 |
 | `TestSyncsShareOneAllowanceWhileMailIsTakenOver` | At most 31,024 held | 33,024 |
 | `TestAnIdleMemberSoonFeelsCongestionAndItsEnd` | That slow links count as load | They do not |

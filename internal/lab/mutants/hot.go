@@ -28,7 +28,7 @@ func darkBugs() []mutant {
 		inPackage("protocol/core", "Outage/SlowDestination"), "copies of wide packets",
 	}, {
 		"dark: a loaded leader dials every standby", "internal/protocol/inbox/parcel.go",
-		"case in.repeats(m, packet.Passed):", "case in.repeats(m, packet.Passed) && false:",
+		"case in.underWay.ignores(m, packet.Passed):", "case in.underWay.ignores(m, packet.Passed) && false:",
 		inPackage("protocol/core", "Outage/LoadedLeader"), "the leader greeted",
 	}, {
 		"dark: nothing excuses a turn", "internal/protocol/outbox/turns.go",

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,10 +16,6 @@ import (
 
 func TestAllMailForASectionThatIsCutOffIsAcceptedDespiteStuffers(t *testing.T) {
 	t.Parallel()
-	var waiting atomic.Int64 // with any of the stuffers
-	t.Cleanup(func() {
-		knownbug.Expect(t, "K45", "not accepted", knownbug.If(waiting.Load() > 0, "%d messages were not accepted", waiting.Load()))
-	})
 	stuffed(t, 1, func(t *testing.T, w *sim.World) {
 		sender := w.NewApp(sim.Prefix("0"))
 		sender.Open(sender).Send(1, 100) // to find its section, for which it may need an anchor
@@ -34,7 +29,9 @@ func TestAllMailForASectionThatIsCutOffIsAcceptedDespiteStuffers(t *testing.T) {
 		}
 		w.Run(sim.Deadline)
 		streams = slices.DeleteFunc(streams, func(s *sim.Stream) bool { return s.Slowest() > 0 && s.Pending() > 0 })
-		waiting.Add(int64(len(streams)))
+		if len(streams) > 0 {
+			t.Errorf("%d messages were not accepted", len(streams))
+		}
 		cut.Heal()
 		w.Drain()
 	})

@@ -26,7 +26,7 @@ type Inbox struct {
 	Refill *Refill
 
 	arrived    map[parcelName]*arrival
-	greeted    map[mail.Stream]*arrival // the latest of those whose source has been
+	underWay   underWay
 	cache      *quota.Pool[quorum.PublicKey]
 	overflowed time.Time                  // when the cache last had no room for a parcel
 	recordings map[stream.Slot]*recording // the latest of each inbox
@@ -44,8 +44,9 @@ func New(member *delivery.Member) *Inbox {
 		Member: member, spread: spread{sources: map[address.Prefix]bool{}},
 		arrived: map[parcelName]*arrival{}, cache: quota.NewPool[quorum.PublicKey](arrivedBytes, arrivedBytes/2, 0),
 		recordings: map[stream.Slot]*recording{}, receipts: map[stream.Slot]issued{}, closed: map[mail.Stream]bool{},
-		gaps: map[mail.Stream]*gap{}, greeted: map[mail.Stream]*arrival{}, extending: map[mail.Stream]func(){},
+		gaps: map[mail.Stream]*gap{}, extending: map[mail.Stream]func(){},
 	}
+	in.underWay = underWay{env: member.Env, greeted: map[mail.Stream]*arrival{}, recordings: in.recordings}
 	in.Refill = &Refill{Member: member, runs: refillRuns{Member: member, reclaim: in.reclaim}}
 	in.Refill.resume()
 	in.Repair.Reclaim, in.Repair.Question = in.reclaim, in.question
