@@ -89,6 +89,7 @@ So the first message that comes into an idle section can wait for one such burst
 
 With four nodes and the commands, a file took 2.3 and 2.4 s right after messages that took 3.8 and 2.5.
 On shared cores a bystander's p99 still more than doubles, as it did before: a single part does that.
+With real round trips, one run of `BenchmarkBystanders` on two cores had a p99 of 511 ms alone and 677 beside the file. The file then took 70 s, against 18 s in the earlier run on three cores. The pace beside other mail is unchanged, and the cause was not traced.
 
 ## Answers
 
