@@ -155,6 +155,8 @@ export class Ledger {
   private readonly work = new Queue();
   /** The rows that wait for the next write, and its outcome. */
   private gathering?: { rows: Row[]; saved: Promise<void> };
+  /** The rows that the store has failed to take. They are listed from here, and go with the next write. */
+  private unsaved: Row[] = [];
   private serial = 0;
 
   private constructor(
@@ -182,25 +184,52 @@ export class Ledger {
     return (this.serial = behind >= 0 && behind < 1e6 ? this.serial + 1 : now);
   }
 
-  /** Saves some outcomes. Those with a message have their receipts in one run, whose hashes lead to its attestation. */
+  /**
+   * Saves some outcomes, and all that earlier calls failed to save.
+   * Those with a message have their receipts in one run, whose hashes lead to its attestation.
+   */
   add(all: Ending[], run?: Decoded<typeof Run>): Promise<void> {
     const endings = all.filter(hasRecord);
     const [first] = endings;
-    if (!first || this.keep.for === 0) return Promise.resolve();
+    if (!first || this.keep.for === 0) return this.flush();
     const rows = endings.map(({ serial, address, state, message, ...details }) => {
       return rowOf(serial, state, address, encode(Details, { ...details, receipt: message && { message, run: first.serial } }));
     });
     if (run) rows.push(rowOf(first.serial, "run", first.address, encode(Run, run)));
+    return this.gather(rows);
+  }
+
+  /** Saves the outcomes that `add` has failed to save. */
+  flush(): Promise<void> {
+    return this.unsaved.length > 0 ? this.gather([]) : Promise.resolve();
+  }
+
+  private gather(rows: Row[]): Promise<void> {
     this.gathering ??= { rows: [], saved: this.work.run(() => this.writeGathered()) };
     this.gathering.rows.push(...rows);
     return this.gathering.saved;
   }
 
   private async writeGathered(): Promise<void> {
-    const { rows } = this.gathering!;
+    const rows = this.updated(this.unsaved, this.gathering!.rows);
     this.gathering = undefined;
+    try {
+      await this.write(this.updated(this.open, rows));
+      this.unsaved = [];
+    } catch (error) {
+      this.unsaved = rows;
+      throw error;
+    }
+  }
+
+  /** Returns the old rows that last and that no new row replaces, and then the new rows. */
+  private updated(old: Row[], rows: Row[]): Row[] {
     const again = new Set(rows.map(({ serial }) => serial));
-    const all = [...sift(this.open, (row) => this.lasts(row) && !again.has(row.serial)), ...rows];
+    return [...sift(old, (row) => this.lasts(row) && !again.has(row.serial)), ...rows];
+  }
+
+  /** Saves rows in the place of the open ones. */
+  private async write(all: Row[]): Promise<void> {
     if (sizeOf(all) < Math.min(pieceBytes, this.keep.bytes / 4)) return this.saveOpen(all);
     const piece = describe(this.index.next, all);
     await this.bulk.put(pieceName(piece), joined(all), true);
@@ -272,6 +301,7 @@ export class Ledger {
         all.sort((a, b) => b.row.serial - a.row.serial || b.row.ended - a.row.ended);
         found = all.filter(({ row }, at) => row.serial !== all[at - 1]?.row.serial).slice(0, count); // a crash may repeat one
       };
+      take(this.unsaved);
       take(this.open);
       for (let [at, step] = [0, 1]; at < pieces.length; [at, step] = [at + step, Math.min(2 * step, 16)]) {
         if (found.length === count && pieces[at]!.most < found.at(-1)!.row.serial) break;
@@ -301,6 +331,7 @@ export class Ledger {
       }
       const rows = sift(this.open, others);
       if (rows !== this.open) await this.saveOpen(rows);
+      this.unsaved = sift(this.unsaved, others);
     });
   }
 }

@@ -100,6 +100,32 @@ describe("the records of sent letters", { timeout: 300_000 }, () => {
     assert.deepEqual([(await pending!).records.length, (await client.records.list()).records.length], [1, 0]);
   });
 
+  for (const next of ["another receipt", "the client's end"]) {
+    test(`outlast a store that fails as a receipt comes, and works again by ${next}`, async (t) => {
+      const [identity, store, to] = [new Identity(), memoryStore(), new Identity().toString()];
+      let full = false;
+      const put: Store["put"] = (name, value) => (full ? Promise.reject(new Error("the disk is full")) : store.put(name, value));
+      const first = await open({ identity, store: { ...store, put }, onTrouble: () => {} });
+      t.after(() => first.close());
+      const check = async ({ records }: Client, count: number) => {
+        const listed = (await records.list()).records;
+        assert.deepEqual(listed.map(({ state }) => state), Array(count).fill("delivered"));
+        const file = await records.receiptFile(listed.at(-1)!.serial);
+        assert.ok((await verifyReceiptFile(network, file, { to, payload: "one" })).recorded);
+      };
+      await first.send(to, "one", { raw: true, onSaved: () => void (full = true) });
+      await check(first, 1);
+      full = false;
+      if (next === "another receipt") await first.send(to, "two");
+      await first.close();
+      const client = await open({ identity, store });
+      t.after(() => client.close());
+      await client.flush();
+      await check(client, next === "another receipt" ? 2 : 1);
+      assert.deepEqual([...(await store.load()).keys()].filter((name) => name.startsWith("message-")), []);
+    });
+  }
+
   test("withdraw only what no node has seen", async (t) => {
     const [sender, reader] = [{ identity: new Identity(), store: memoryStore() }, await open({ reader: "sole" })];
     const [to, first] = [reader.identity.toString(), await open(sender)];
