@@ -50,3 +50,7 @@ These were other machines, and the first row suggests that they were a sixth slo
 - **The excuses work while the cut lasts.** Standbys took up 348 outboxes a second in its second half, against 2,139.
 - **Afterwards the searches feed themselves.** The late mail was for about a dozen sections, half of them outside the cut, and some was sent 15 s after the heal. Once a destination is 5 s behind, every member of every source takes its turn for it. A search that has no answer within a timeout goes wide, and so does one whose offer has no receipt within two. Only the asker's own lag holds that back. That is our reading of the code, and no run has confirmed it.
 - **Polls no longer set the quiet p99.** Batches, and waits for a CPU, do. Beyond 45% of a machine a batch may wait for longer.
+
+## 100 machines, with fewer wide questions
+
+**Question.** Standbys now keep their wide questions from a destination that is only slow. Does that end the searches that fed themselves? Only 100 uneven real machines have shown them.
