@@ -85,7 +85,7 @@ It halved the later turns, and saved about 1% of the CPU. It was not kept: on bu
 
 ## A slow destination after the healing
 
-With all the above but the last two changes, the stand-in failed on 100 real machines that were a sixth slower than before. 395 messages were late, nearly all for two slow sections.
+With all the above but the last two changes, the stand-in failed on 100 real machines that were a sixth slower than before. 395 messages were late, for about a dozen sections.
 Wide questions and their answers stayed at 30,000 frames a second for 20 s. The simulator's even machines had hidden that: its backlogs were in before the excuses ran out.
 
 An excuse ends a few seconds after the healing, and every standby of every source then takes its turn at whatever is left. A narrow search that took over *T* went to the widest, and so did each search for a census that had not changed.
@@ -106,7 +106,15 @@ The simulator starved 30% of 25 machines from just before the healing, under hea
 | Cores, which are 8.2 without a fault | 13.2 | 12.6 | 12.0 |
 | p99 of the mail that was sent then (s) | 12.4 | 13.4 | 16.5 |
 
-So the questions about halved, but that run's waits did not improve. `TestOutage` has a lone slow destination, to which the standbys now send no wide question.
+So the questions about halved, but that run's waits did not improve.
+
+**The first two changes were taken out again, since the second breaks P4.** They are in [a patch](healing-confirmed-offers.patch). Two reviews each found a way round its argument. Neither was run.
+
+- The holders need not face the same census. A hostile leader gives some the census of one live key and some that of the next, whose seats have shifted by one. It can then choose nine holders that each face a liar. The liars confirm, and nobody asks wider, in any lap.
+- A holder may face two nodes, and any one's confirmation counted. So a liar could answer for an honest node that has gone.
+
+A sound form needs every addressee's confirmation, under a key of the destination that the `kept` round has named in what its voters sign. That is neither modelled nor built.
+
 [Relaying no offer in a turn](healing-no-relayed-offer.patch) gave 1,333 questions, 1,686 ends and 12.6 s, and was not kept.
 The standbys' offers themselves are left: about 770 a second there. Each costs the destination a handshake, and perhaps a round in its leader's place. The next step is an excuse for a slow destination too, which its own quorum would sign over the nonce once it holds the mail.
 

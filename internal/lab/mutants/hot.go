@@ -19,14 +19,6 @@ func darkBugs() []mutant {
 		"\t\t\teffort = trust.Widest", "effort = trust.Guarded",
 		inPackage("protocol/core", "OnlyTheWidestQuestion"), "missing after 30 s",
 	}, {
-		"dark: a confirmed offer is followed by wide questions", "internal/protocol/outbox/partners.go",
-		"return d.state == standby && ps.recent", "return false && ps.recent",
-		inPackage("protocol/core", "Outage/SlowDestination"), "copies of wide packets",
-	}, {
-		"dark: a standby does not ask its leader for the census", "internal/protocol/outbox/search.go",
-		"hint = dp.Leaders.Leader().Key", "hint = trust.Nobody",
-		inPackage("protocol/core", "Outage/SlowDestination"), "copies of wide packets",
-	}, {
 		"dark: a loaded leader dials every standby", "internal/protocol/inbox/parcel.go",
 		"case in.underWay.ignores(m, packet.Passed):", "case in.underWay.ignores(m, packet.Passed) && false:",
 		inPackage("protocol/core", "Outage/LoadedLeader"), "the leader greeted",

@@ -72,14 +72,13 @@ func (w *outage) timeUntil(ids []call.ID) time.Duration {
 func TestOutage(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T, *outage){
-		"CostsNoTurnsOnEitherSide":            costsNoTurns,
-		"OldExcusesDelayNoMail":               oldExcusesDelayNoMail,
-		"ALoadedLeaderDialsFewStandbys":       loadedLeaderDialsFew,
-		"ASlowDestinationGetsNoWideQuestions": slowDestination,
-		"ACutOffTheRouteExcusesNoTurn":        cutOffTheRoute,
-		"MailThatHasAWayRoundIsNotHeldUp":     mailWithAWayRound,
-		"AThirdOfBothSectionsCannotCertify":   thirdCannotCertify,
-		"AMemberPingsForFewRoundsOfOneAsker":  fewRoundsOfOneAsker,
+		"CostsNoTurnsOnEitherSide":           costsNoTurns,
+		"OldExcusesDelayNoMail":              oldExcusesDelayNoMail,
+		"ALoadedLeaderDialsFewStandbys":      loadedLeaderDialsFew,
+		"ACutOffTheRouteExcusesNoTurn":       cutOffTheRoute,
+		"MailThatHasAWayRoundIsNotHeldUp":    mailWithAWayRound,
+		"AThirdOfBothSectionsCannotCertify":  thirdCannotCertify,
+		"AMemberPingsForFewRoundsOfOneAsker": fewRoundsOfOneAsker,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -186,30 +185,6 @@ func fewRoundsOfOneAsker(t *testing.T, w *outage) {
 	w.dark = w.sections[3]
 	if votes := w.askDark(100); votes != 3*(realSeats-1) {
 		t.Errorf("a hundred rounds at once had %d votes", votes)
-	}
-}
-
-// The members of 11 are there, but record nothing, and the relays take so long that no narrow question seems answered.
-func slowDestination(t *testing.T, w *outage) {
-	pass, wide := w.pass, 0
-	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
-		standby := from != w.leader && among(w.sections[0], from.Key)
-		if packet, ok := m.(*peer.Packet); ok && packet.Attempt > 0 && standby {
-			wide++
-		}
-		if is[*peer.Answer](m) && among(w.sections[0], to) {
-			w.delayed = append(w.delayed, delayedFrame{frame{from.Key, to, peer.Encode(m)}, w.now.Add(2 * timeout)})
-			return false
-		}
-		return !is[*peer.Greeting](m) && pass(from, to, m)
-	}
-	ids := w.sendTo(0, 3, 1)
-	if w.run(5*time.Second + 3*realLap); wide > 0 || w.takeovers() < 2*realSeats {
-		t.Errorf("%d turns sent %d copies of wide packets", w.takeovers(), wide)
-	}
-	w.pass = pass
-	if took := w.timeUntil(ids); took > 2*timeout {
-		t.Errorf("afterwards the message took %v", took)
 	}
 }
 

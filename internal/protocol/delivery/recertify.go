@@ -27,7 +27,7 @@ func (d *Member) AskAgain(end address.Address, stream mail.Stream, position mail
 	m := &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position, Next: next}
 	members, listed := d.Trust.Members(end)
 	if len(members) > 0 {
-		d.Relay.SendTo(end, m, false, members[d.Env.Rand.IntN(len(members))].Contact)
+		d.Relay.SendTo(end, m, members[d.Env.Rand.IntN(len(members))].Contact)
 	} else {
 		d.Relay.Send(end, m, 0, func(*peer.Answer) {})
 	}

@@ -54,7 +54,7 @@ func (in *Inbox) question(stream mail.Stream, position mail.Position) {
 	for _, member := range members {
 		contacts = append(contacts, member.Contact)
 	}
-	in.Relay.SendTo(source, &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position, Doubt: true}, false, contacts...)
+	in.Relay.SendTo(source, &peer.Recertify{From: self, Signed: signed, Stream: stream, Position: position, Doubt: true}, contacts...)
 }
 
 // Disowned takes a member's answer, and acts on what a quorum of one live key has said.

@@ -20,7 +20,6 @@ type dispatcher struct {
 	lanes    *lanes
 	prober   *outage.Prober
 	auditor  *outage.Auditor
-	partners *partners
 
 	// offer makes a new offer, for a delivery that has waited for a search.
 	offer func(*pendingDelivery, *chain.Contact)
@@ -68,10 +67,10 @@ func (dp *dispatcher) sendOffer(d *pendingDelivery, at *attempt, to *chain.Conta
 	switch members, listed := dp.Trust.Members(recipient); {
 	case to != nil:
 		at.to = []chain.Contact{*to}
-		dp.Relay.SendTo(recipient, dp.attempts.label(at), false, at.to...)
+		dp.Relay.SendTo(recipient, dp.attempts.label(at), at.to...)
 	case len(members) > 0:
 		at.to = dp.addressees(d, members)
-		dp.Relay.SendTo(recipient, dp.attempts.label(at), dp.partners.expect(d, at.to), at.to...)
+		dp.Relay.SendTo(recipient, dp.attempts.label(at), at.to...)
 		dp.searchAgain(d, listed)
 	default:
 		dp.offerUnlisted(at)
@@ -80,13 +79,6 @@ func (dp *dispatcher) sendOffer(d *pendingDelivery, at *attempt, to *chain.Conta
 
 // addressees returns the members of its destination to which a delivery is offered now.
 func (dp *dispatcher) addressees(d *pendingDelivery, members []chain.Node) (to []chain.Contact) {
-	if d.misled {
-		d.misled = false
-		for _, member := range members[:len(members)/3+1] {
-			to = append(to, member.Contact)
-		}
-		return to
-	}
 	// On loaded machines offers are kept few, and promise no time.
 	if roster := dp.Atlas.Own().Roster; d.offered && roster.Has(dp.Env.Self.Key) && !dp.Env.Lagging() {
 		for _, member := range delivery.Facing(members, roster.Seat(dp.Env.Self.Key), len(roster)) {

@@ -42,7 +42,7 @@ func (ad *admission) inquire(s *send) {
 	self, signed := ad.OwnContact()
 	m := &peer.Inquiry{From: self, Signed: signed, Token: at.token, Stream: d.stream, Header: mail.Headers(s.messages[0])[0]}
 	if members, _ := ad.Trust.Members(d.stream.Recipient); len(members) > 0 {
-		ad.Relay.SendTo(d.stream.Recipient, m, false, members[ad.Env.Rand.IntN(len(members))].Contact)
+		ad.Relay.SendTo(d.stream.Recipient, m, members[ad.Env.Rand.IntN(len(members))].Contact)
 	} else {
 		ad.Relay.Send(d.stream.Recipient, m, 0, func(*peer.Answer) {})
 	}

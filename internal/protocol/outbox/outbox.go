@@ -85,7 +85,7 @@ func New(member *delivery.Member) *Outbox {
 	o.calls = &calls{view: v, limits: o.limits, pending: o.pending, monitor: monitor, byID: map[call.ID]*send{}}
 	o.dispatcher = &dispatcher{
 		view: v, pending: o.pending, attempts: o.attempts, lanes: o.lanes, prober: o.Prober, auditor: o.Auditor,
-		partners: newPartners(v), searches: map[address.Prefix]*search{}, again: gauge.Budget(load.Searches),
+		searches: map[address.Prefix]*search{}, again: gauge.Budget(load.Searches),
 	}
 	o.coordinator = &coordinator{
 		view: v, limits: o.limits, lanes: o.lanes, attempts: o.attempts, pending: o.pending, calls: o.calls,
@@ -126,9 +126,6 @@ func (o *Outbox) Lost(node quorum.PublicKey) {
 	o.Forwarder.leaderLost(node)
 	o.coordinator.destinationLost(node)
 }
-
-// Confirmed follows a node's confirmation of a packet, which may have been an offer.
-func (o *Outbox) Confirmed(node quorum.PublicKey) { o.dispatcher.partners.confirmed(node) }
 
 // Admit forwards or takes the waiting sends for which there is room now.
 func (o *Outbox) Admit() {

@@ -44,7 +44,6 @@ func (dp *dispatcher) searchFor(section address.Prefix) *search {
 }
 
 func (dp *dispatcher) shed() {
-	dp.partners.shed()
 	maps.DeleteFunc(dp.searches, func(_ address.Prefix, s *search) bool {
 		s.waiting = slices.DeleteFunc(s.waiting, func(d *pendingDelivery) bool { return !dp.pending.alive(d) })
 		return len(s.waiting) == 0 && dp.Env.Now.Sub(s.asked) > relocateEvery
@@ -128,11 +127,7 @@ func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
 	s.asked = now
 	known, _ := dp.Trust.Members(d.stream.Recipient)
 	wanted := func() bool { return !dp.endIfNeedless(s) }
-	hint := trust.Nobody
-	if d.state == standby && len(known) == 0 && effort == trust.Narrow {
-		hint = dp.Leaders.Leader().Key // which has searched already, unless it is at fault
-	}
-	dp.Trust.LocateWith(d.stream.Recipient, effort, hint, wanted, func() { dp.found(s, len(known) > 0) })
+	dp.Trust.LocateWith(d.stream.Recipient, effort, wanted, func() { dp.found(s, len(known) > 0) })
 }
 
 // endIfNeedless ends a search that no delivery needs, so that the next may begin at once. It reports whether it did.
@@ -146,7 +141,7 @@ func (dp *dispatcher) endIfNeedless(s *search) bool {
 
 // needsSearch reports whether a delivery still lacks a way to its destination.
 func (dp *dispatcher) needsSearch(d *pendingDelivery) bool {
-	if !dp.pending.alive(d) || dp.behindCut(d) || dp.partners.reached(d) {
+	if !dp.pending.alive(d) || dp.behindCut(d) {
 		return false
 	}
 	known, listed := dp.Trust.Members(d.stream.Recipient)
@@ -177,7 +172,7 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	if relocated && len(waiting) > 0 {
 		dp.again.Earn(dp.Env.Now, 2)
 	}
-	dp.offerAll(waiting, relocated && widened)
+	dp.offerAll(waiting)
 	if len(waiting) > 0 {
 		dp.Env.Set(new(env.Timer), 2*dp.Env.Timeout(), func() { dp.confirm(waiting, relocated) })
 	}
@@ -186,12 +181,10 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	}
 }
 
-// offerAll offers what has waited for a census, which may replace one that has misled this node.
-func (dp *dispatcher) offerAll(waiting []*pendingDelivery, misled bool) {
+func (dp *dispatcher) offerAll(waiting []*pendingDelivery) {
 	for _, d := range waiting {
 		due := d.state != standby || d.offered || len(d.sends) > 0 // or it waits from an earlier turn
 		if due && dp.pending.alive(d) && d.held > 0 {
-			d.misled = misled && d.offered && d.kept && !dp.partners.reached(d)
 			dp.offer(d, nil)
 		}
 	}
@@ -200,10 +193,7 @@ func (dp *dispatcher) offerAll(waiting []*pendingDelivery, misled bool) {
 // confirm asks round the relays' leaders if the members that were found have given no receipt, since any relay can give
 // the census of a past key. The neighbour of a dark section answers for it too, so a first census gets the cheapest question.
 func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
-	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool {
-		explained := dp.behindCut(d) || dp.partners.reached(d)
-		return dp.pending.alive(d) && d.held > 0 && !explained
-	})
+	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return dp.pending.alive(d) && d.held > 0 && !dp.behindCut(d) })
 	if i < 0 || dp.Env.Lagging() {
 		return
 	}
@@ -212,7 +202,7 @@ func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
 		effort = trust.Widest
 	}
 	dp.Relay.Allow(recipient, int(effort))
-	dp.Trust.Confirm(recipient, effort, func() { dp.offerAll(offered, true) })
+	dp.Trust.Confirm(recipient, effort, func() { dp.offerAll(offered) })
 }
 
 // widenSearches asks again for the destinations of this member's turn. One that lies behind a hostile leader looks just
@@ -278,7 +268,7 @@ func (dp *dispatcher) unwidened() (deliveries []*pendingDelivery, sought int) {
 // neediest returns a delivery of this member's turn that waits for a search, an accepted one if there is any, or nil.
 func (dp *dispatcher) neediest(s *search) (found *pendingDelivery) {
 	for _, d := range s.waiting {
-		if wanted := d.offered && !dp.partners.reached(d); dp.pending.alive(d) && wanted && (found == nil || d.kept) {
+		if dp.pending.alive(d) && d.offered && (found == nil || d.kept) {
 			found = d
 		}
 	}

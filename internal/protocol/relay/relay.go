@@ -155,9 +155,9 @@ func (r *Relay) Post(to address.Address, m *peer.Parcel, lane int) {
 }
 
 // SendTo is like Send, but goes straight to nodes that are thought to be of that section, and wants no answer.
-// They get the same packet, so a leader to which all pass it on opens it once. Each confirms it, if that is wanted.
-func (r *Relay) SendTo(to address.Address, m peer.Message, confirm bool, nodes ...chain.Contact) {
-	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: to, Salt: r.salt(), Hops: 1, Confirm: confirm}
+// They get the same packet, so a leader to which all pass it on opens it once.
+func (r *Relay) SendTo(to address.Address, m peer.Message, nodes ...chain.Contact) {
+	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: to, Salt: r.salt(), Hops: 1}
 	packet.Path = []peer.Hop{{Prefix: r.atlas.Own().Prefix, Node: r.env.Self.Key}}
 	for _, node := range nodes {
 		r.env.Send(node, packet)
