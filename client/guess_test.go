@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -146,6 +148,52 @@ func TestAGuessThatHasArrivedIsNotLifted(t *testing.T) {
 	})
 }
 
+// repeat has a new client of alice's repeat a letter to bob.
+func (w *world) repeat(m mail.Message, text string) {
+	w.Helper()
+	original := client.Original{
+		To: client.IdentityOf(bob()), Nonce: m.Stream.Nonce, After: m.After, Salt: m.Salt, ID: m.Position(w.chain.Network).Hash,
+	}
+	_, err := original.Repeat(w.within(time.Minute), w.connected(client.Config{Secret: alice()}), []byte(text))
+	w.must(err)
+}
+
+// The nearest member keeps a client's guesses, and the receipt that has a lift. Another client repeats both letters.
+func TestARepeatLetsNoGuessPass(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var guess atomic.Pointer[mail.Message]
+		liar, repeated := w.members(alice())[0], make(chan struct{})
+		keep := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+			switch send, ok := request.(call.Send); {
+			case !ok || !mail.IsGuess(send.Messages[0].Rank):
+				honest(request, emit)
+			case send.Messages[0].Number() == 1:
+				emit(call.Waiting{})
+				<-repeated
+				altering(func(call.Delivered) call.Event { return nil })(request, emit, honest)
+			default:
+				guess.Store(&send.Messages[0])
+			}
+		}
+		w.do(func() { liar.conduct = keep })
+		c := w.connected(client.Config{Secret: alice()})
+		w.repeat(w.send(c, "1").Message, "1")
+		close(repeated)
+		other := w.fromAFastClock("2")
+		w.do(func() { other.delivered++ })
+		m := w.send(c, "3").Message
+		time.Sleep(deliverTime)
+		w.must(c.Close())
+		w.repeat(m, "3")
+		w.do(func() { w.boxes[m.Stream].messages[1] = *guess.Load() })
+		var got []string
+		for letter := range w.open(client.Config{Secret: bob(), Raw: true}).Drain(w.within(time.Minute)) {
+			got = append(got, string(letter.Payload))
+		}
+		knownbug.Expect(w, "GU8", `read \["1" "3" "2"\]`, knownbug.If(!slices.Equal(got, []string{"1", "2", "3"}), "read %q", got))
+	})
+}
+
 // The sender stops before any member has taken the letter after its lift, and another client repeats that letter.
 func TestARepeatDisplacesNoLift(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -159,11 +207,7 @@ func TestARepeatDisplacesNoLift(t *testing.T) {
 		m := w.send(c, "3").Message
 		w.must(c.Close())
 		w.watchSends(func(call.Send) error { return nil })
-		original := client.Original{
-			To: client.IdentityOf(bob()), Nonce: m.Stream.Nonce, After: m.After, Salt: m.Salt, ID: m.Position(w.chain.Network).Hash,
-		}
-		_, err := original.Repeat(w.within(time.Minute), w.connected(client.Config{Secret: alice()}), []byte("3"))
-		w.must(err)
+		w.repeat(m, "3")
 		w.do(func() { w.boxes[m.Stream].messages[0] = *guess.Load() })
 		w.rawMailboxHas("1", "2", "3")
 	})
