@@ -281,6 +281,7 @@ func (d *device) lose(s step) {
 	d.kill()
 	d.forget(func(*sentMessage) bool { return true })
 	d.log(event{Actor: d.actor, What: judge.Removed})
+	d.lost.Store(d.actor, true)
 	u := d.user
 	if u.devices = slices.DeleteFunc(u.devices, func(other *device) bool { return other == d }); len(u.devices) == 0 {
 		u.addDevice(s.reading)

@@ -173,12 +173,26 @@ func (g *gatewayUser) post(o order, wait int, enough ...int) int {
 			r.What = promised
 		case http.StatusGone:
 			r.What = givenUp // for now: the history ends only once every key has a 200
+			g.deleteOrphan(body)
 		}
 		if g.hear(r); slices.Contains(enough, status) {
 			return status
 		}
 	}
 	return 0
+}
+
+var dueKey = regexp.MustCompile(`behind that of the key (([a-z.0-9]+)-[a-z]+-\d+)`)
+
+// deleteOrphan deletes the key that a 410 names as due, if that is a lost device's, which nobody can post again.
+func (g *gatewayUser) deleteOrphan(answer []byte) {
+	found := dueKey.FindSubmatch(answer)
+	if found == nil {
+		return
+	}
+	if _, lost := g.lost.Load(strings.ReplaceAll(string(found[2]), ".", "/")); lost {
+		g.call(http.MethodDelete, "messages/"+string(found[1]), nil)
+	}
 }
 
 // follow acknowledges each letter of the event stream, and waits for the network's word on one in four.

@@ -141,6 +141,7 @@ type cast struct {
 	*recorder
 	users []*user
 	sent  sync.Map // of *sentMessage, by label
+	lost  sync.Map // by actor
 	ids   services // which demands one ID for each message
 }
 

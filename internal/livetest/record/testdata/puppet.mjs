@@ -52,6 +52,11 @@ function send({ Message, To, Payload, File }) {
   sending.push(delivery.then(({ id }) => say({ What: "receipted", Message, ID: id }), (error) => fail(error, Message)));
 }
 
+// A saved file that the store has failed goes on once it can.
+function flushAll() {
+  return client.flush().catch((error) => (error instanceof NotSavedError ? setTimeout(100).then(flushAll) : fail(error)));
+}
+
 // Acknowledges each letter, and flushes after one in four.
 async function read(untilEmpty) {
   const Since = new Date();
@@ -80,7 +85,7 @@ const orders = {
   },
   remove: ({ Key }) => client.removeDevice(Key).then(() => say({ What: "done" })),
   async "finish sending"() {
-    await Promise.all([...sending, client.flush().catch((error) => fail(error))]);
+    await Promise.all([...sending, flushAll()]);
     say({ What: "done" });
   },
   "finish reading": () => read(true).then(() => say({ What: "done" })),
