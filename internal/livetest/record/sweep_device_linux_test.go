@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -40,6 +41,7 @@ type order struct {
 	To      string
 	Payload []byte
 	File    bool
+	Group   string
 	Key     string // of a device
 }
 
@@ -114,11 +116,12 @@ type device struct {
 	restored bool
 	// unflushed are the letters that would come again after a restore.
 	unflushed []label
-	last      label // letter
+	last      label            // letter
+	lastJobs  map[string]label // by sender and group; each may come again after a kill
 }
 
 func newDevice(u *user) *device {
-	d := &device{user: u, actor: u.name, numbers: map[string]int{}}
+	d := &device{user: u, actor: u.name, numbers: map[string]int{}, lastJobs: map[string]label{}}
 	d.home = filepath.Join(u.dir, fmt.Sprint(u.name, "-", u.made))
 	if u.made > 1 {
 		d.actor = fmt.Sprint(u.name, "/", u.made)
@@ -136,8 +139,8 @@ func (d *device) start(reading string) {
 	l := &life{exited: make(chan struct{}), answers: make(chan report, 1)}
 	d.mu.Lock()
 	d.life = l
+	d.log(event{Actor: d.actor, What: restarted, Found: slices.Collect(maps.Values(d.lastJobs))})
 	d.mu.Unlock()
-	d.log(event{Actor: d.actor, What: restarted})
 	log := must(os.OpenFile(d.home+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	var stderr bytes.Buffer
 	process, wait := d.program.start(io.MultiWriter(log, &stderr))
@@ -217,16 +220,26 @@ func sweptPayload(l label, size int) []byte {
 	return append([]byte(l.String()+" "), content...)
 }
 
+func labelIn(payload []byte) (l label) {
+	_, _ = fmt.Sscanf(string(payload[:min(len(payload), 50)]), "%s %s %d %d", &l.From, &l.To, &l.Number, &l.Run)
+	return l
+}
+
 func (d *device) post(to string, size int, file bool) {
 	d.mu.Lock()
 	d.numbers[to]++
 	l := label{From: d.actor, To: to, Number: d.numbers[to]}
+	o := order{Do: sendMessage, To: d.id(to).String(), File: file}
+	if to == worker {
+		l, o.Group = asJob(l)
+	}
+	o.Message, o.Payload = l, sweptPayload(l, size)
 	m := &sentMessage{label: l, size: size, posted: time.Now(), life: d.life}
 	d.messages = append(d.messages, m)
 	d.mu.Unlock()
 	d.sent.Store(m.label, m)
 	d.log(event{Actor: d.actor, What: posted, Message: m.label, Count: size})
-	d.program.tell(order{Do: sendMessage, Message: l, To: d.id(to).String(), Payload: sweptPayload(l, size), File: file})
+	d.program.tell(o)
 }
 
 func (d *device) sendTexts(s step) {
@@ -258,7 +271,7 @@ func (d *device) backUp(step) {
 	for _, m := range d.messages {
 		m.backedUp = m.promised
 	}
-	d.unflushed = slices.DeleteFunc(d.unflushed, func(l label) bool { return l != d.last })
+	d.unflushed = slices.DeleteFunc(d.unflushed, func(l label) bool { return l != d.last && l != d.lastJobs[lineOf(l)] })
 	d.mu.Unlock()
 	if d.life.Signal(syscall.SIGSTOP) == nil {
 		_ = unix.Waitid(unix.P_PID, d.life.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil) // It may have ended.
@@ -361,20 +374,22 @@ func (d *device) hearLetter(got sweptLetter) {
 		d.log(event{Actor: d.actor, What: note, Detail: "it was given an incomplete file: " + got.ID})
 		return
 	}
-	var l label
-	_, _ = fmt.Sscanf(string(got.Payload[:min(len(got.Payload), 50)]), "%s %s %d %d", &l.From, &l.To, &l.Number, &l.Run)
+	l := labelIn(got.Payload)
 	found, _ := d.sent.Load(l)
 	m, _ := found.(*sentMessage)
 	switch {
 	case m == nil || !bytes.Equal(got.Payload, sweptPayload(l, m.size)):
 		d.wrong(d.actor, "it was given what nobody sent: %.300s", fmt.Sprintf("%q: %+v", l, got))
 		return
-	case got.From != d.id(judge.MailboxOf(l.From)) || !got.Encrypted || got.Proof != "section":
+	case got.From != d.id(senderOf(l)) || !got.Encrypted || got.Proof != "section":
 		d.wrong(d.actor, "%v came from %v, with the proof %q, encrypted: %v", l, got.From, got.Proof, got.Encrypted)
 	case got.Missed > 0 && !mayLack || got.Lost > 0 || got.Unchecked:
 		d.wrong(d.actor, "%v came after %d missed and %d lost, unchecked: %v", l, got.Missed, got.Lost, got.Unchecked)
 	}
 	d.ids.identify(d.actor, l, got.ID)
+	if d.user.name == worker {
+		d.lastJobs[lineOf(l)] = l
+	}
 	d.last, d.unflushed, d.life.letters = l, append(d.unflushed, l), append(d.life.letters, l)
 	d.log(event{Actor: d.actor, What: read, Message: l})
 }

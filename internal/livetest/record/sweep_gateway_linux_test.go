@@ -37,6 +37,9 @@ func (g *gatewayUser) start(stderr io.Writer) (*os.Process, func() *os.ProcessSt
 	listen := freeAddress()
 	cmd := g.command(g.fleet.program, "gateway", g.user.name, "--identities", g.home, "--listen", listen)
 	cmd.Stderr = stderr
+	if g.user.name == worker {
+		cmd.Args = append(cmd.Args, "--leases")
+	}
 	ctx, cancel := context.WithCancel(g.Context())
 	g.ctx, g.url, g.queue = ctx, "http://"+listen+"/v1/", make(chan order, 10_000)
 	first := slices.IndexFunc(g.posts, g.lacksReceipt)
@@ -76,7 +79,7 @@ func (g *gatewayUser) tell(o order) {
 		g.posts = append(g.posts, o)
 		g.queue <- o
 	case following, draining:
-		g.spawn(g.follow)
+		g.startReading()
 	case closeProgram:
 		g.call(http.MethodGet, "identity", nil) // By now it handles the signal.
 		_ = g.process.Signal(syscall.SIGTERM)
@@ -101,8 +104,18 @@ func (g *gatewayUser) tell(o order) {
 			g.hear(report{What: done})
 		})
 	case finishReading:
-		g.spawn(g.follow)
+		g.startReading()
 		g.hear(report{What: done})
+	}
+}
+
+func (g *gatewayUser) startReading() {
+	if g.user.name != worker {
+		g.spawn(g.follow)
+		return
+	}
+	for range workers {
+		g.spawn(g.takeLeases)
 	}
 }
 
@@ -136,7 +149,7 @@ func (g *gatewayUser) call(method, path string, o *order) (status int, body []by
 }
 
 func sweptKey(l label) string {
-	return fmt.Sprint(strings.ReplaceAll(l.From, "/", "."), "-", l.To, "-", l.Number)
+	return fmt.Sprint(strings.NewReplacer("/", ".", groupMark, ":").Replace(l.From), "-", l.To, "-", l.Number)
 }
 
 func (g *gatewayUser) postInOrder() {
@@ -157,6 +170,9 @@ func (g *gatewayUser) post(o order, wait int, enough ...int) int {
 	path := fmt.Sprint("messages?to=", o.To, "&wait=", wait)
 	if o.File {
 		path += "&name=swept.bin"
+	}
+	if o.Group != "" {
+		path += "&group=" + o.Group
 	}
 	for ok := true; ok; ok = pause(g.ctx, 200*time.Millisecond) {
 		status, body := g.call(http.MethodPost, path, &o)
@@ -182,7 +198,7 @@ func (g *gatewayUser) post(o order, wait int, enough ...int) int {
 	return 0
 }
 
-var dueKey = regexp.MustCompile(`behind that of the key (([a-z.0-9]+)-[a-z]+-\d+)`)
+var dueKey = regexp.MustCompile(`behind that of the key (([a-z]+)(?::\w+)?(\.\d+)?-[a-z]+-\d+)`)
 
 // deleteOrphan deletes the key that a 410 names as due, if that is a lost device's, which nobody can post again.
 func (g *gatewayUser) deleteOrphan(answer []byte) {
@@ -190,7 +206,7 @@ func (g *gatewayUser) deleteOrphan(answer []byte) {
 	if found == nil {
 		return
 	}
-	if _, lost := g.lost.Load(strings.ReplaceAll(string(found[2]), ".", "/")); lost {
+	if _, lost := g.lost.Load(string(found[2]) + strings.ReplaceAll(string(found[3]), ".", "/")); lost {
 		g.call(http.MethodDelete, "messages/"+string(found[1]), nil)
 	}
 }
@@ -239,27 +255,31 @@ var (
 	deviceKey  = regexp.MustCompile(`\b([0-9a-f]{16})\b`)
 )
 
+// enrol reads until it is refused, or is the identity's only device.
 func (g *gatewayUser) enrol() {
-	response := g.open(http.MethodGet, "mail", nil)
-	if response == nil {
+	method, path := http.MethodGet, "mail"
+	if g.user.name == worker {
+		method, path = http.MethodPost, "leases?wait=0"
+	}
+	for response := g.open(method, path, nil); response != nil; response = g.open(method, path, nil) {
+		answer := report{What: done, Unlisted: response.StatusCode == http.StatusConflict}
+		var found []string
+		if answer.Unlisted {
+			found = addCommand.FindStringSubmatch(string(must(io.ReadAll(response.Body))))
+		} else if g.made == 1 {
+			found = deviceKey.FindStringSubmatch(g.editDevices())
+		}
+		response.Body.Close()
+		if found == nil {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		if answer.Key = found[1]; answer.Unlisted {
+			g.editDevices("--add", answer.Key)
+		}
+		g.hear(answer)
 		return
 	}
-	defer response.Body.Close()
-	answer := report{What: done, Unlisted: response.StatusCode == http.StatusConflict}
-	var found []string
-	if answer.Unlisted {
-		found = addCommand.FindStringSubmatch(string(must(io.ReadAll(response.Body))))
-	} else {
-		found = deviceKey.FindStringSubmatch(g.editDevices())
-	}
-	if found == nil {
-		g.wrong(g.actor, "its first reading got %d, and no device is named", response.StatusCode)
-		return
-	}
-	if answer.Key = found[1]; answer.Unlisted {
-		g.editDevices("--add", answer.Key)
-	}
-	g.hear(answer)
 }
 
 // editDevices runs the command on another machine, which has only the identity's key.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync"
@@ -47,6 +48,7 @@ type puppet struct {
 	*client.Client
 	ctx     context.Context
 	sending sync.WaitGroup
+	works   bool
 }
 
 func playPuppet(dir string) {
@@ -54,7 +56,7 @@ func playPuppet(dir string) {
 		Network: must(node.ReadNetwork(os.Getenv("LANTERNET_NETWORK"))),
 		Secret:  must(node.ReadKey(filepath.Join(dir, "identity.key"))), Dir: filepath.Join(dir, "library"),
 	})
-	p := &puppet{ctx: context.Background(), Client: c}
+	p := &puppet{ctx: context.Background(), Client: c, works: filepath.Base(dir) == worker}
 	p.exitOn(err)
 	for _, s := range p.Pending() {
 		p.sending.Go(func() { _, err := s.Delivered(p.ctx); p.fail(givenUp, label{}, err) })
@@ -109,7 +111,7 @@ func (p *puppet) obey(o order) {
 		return
 	case following, draining:
 		go func() {
-			for p.read(o.Do) == nil {
+			for p.read(o.Do) == nil && !p.works { // A client has only one queue.
 				time.Sleep(300 * time.Millisecond)
 			}
 		}()
@@ -139,8 +141,8 @@ func (p *puppet) obey(o order) {
 func (p *puppet) send(o order) {
 	var s *client.Sending
 	var err error
-	if to := must(client.ParseIdentity(o.To)); o.File {
-		s, err = p.Post(p.ctx, to, mail.Envelope{Name: "swept.bin"}, bytes.NewReader(o.Payload))
+	if to := must(client.ParseIdentity(o.To)); o.File || o.Group != "" {
+		s, err = p.Post(p.ctx, to, mail.Envelope{Name: "swept.bin", Group: o.Group}, bytes.NewReader(o.Payload))
 	} else {
 		s, err = p.Send(p.ctx, to, o.Payload)
 	}
@@ -165,27 +167,57 @@ func (p *puppet) await(l label, s *client.Sending) {
 	}
 }
 
-// read acknowledges each letter, and flushes after one in four.
-func (p *puppet) read(how string) (err error) {
-	defer func() { p.exitOn(err) }()
-	began, letters := time.Now(), p.Receive
+func (p *puppet) read(how string) error {
+	began, letters, take := time.Now(), p.Receive, p.takeLetters
 	if how == draining {
 		letters = p.Drain
 	}
-	for l, err := range letters(p.ctx) {
+	if p.works {
+		take = p.takeJobs
+	}
+	err := take(letters(p.ctx))
+	if p.exitOn(err); err == nil {
+		p.say(report{What: drained, Since: began})
+	}
+	return err
+}
+
+func (p *puppet) sayRead(l *client.Letter) {
+	got := letter{l.From, l.Proof.String(), l.Missed, l.Encrypted, l.Payload}
+	id := fmt.Sprintf("%x", [32]byte(l.ID()))
+	p.say(report{What: read, Letter: sweptLetter{got, id, l.Incomplete, l.Lost, l.Unchecked}})
+}
+
+// takeLetters acknowledges each letter, and flushes after one in four.
+func (p *puppet) takeLetters(letters iter.Seq2[client.Letter, error]) error {
+	for l, err := range letters {
 		if err != nil {
 			return err
 		}
-		id := [32]byte(l.ID())
-		got := letter{l.From, l.Proof.String(), l.Missed, l.Encrypted, l.Payload}
-		p.say(report{What: read, Letter: sweptLetter{got, fmt.Sprintf("%x", id), l.Incomplete, l.Lost, l.Unchecked}})
+		p.sayRead(&l)
 		if err := p.Ack(l); err != nil {
 			return err
 		}
-		if id[0] < 64 && p.Flush(p.ctx) == nil {
+		if l.ID()[0] < 64 && p.Flush(p.ctx) == nil {
 			p.say(report{What: flushed, All: true})
 		}
 	}
-	p.say(report{What: drained, Since: began})
 	return nil
+}
+
+func (p *puppet) takeJobs(letters iter.Seq2[client.Letter, error]) error {
+	queue, err := client.NewWorkQueue(p.Client, client.WorkConfig{Workers: workers})
+	if err != nil {
+		return err
+	}
+	return queue.Work(p.ctx, letters, func(job *client.Job) error {
+		switch attempt(job.Payload, job.Attempt) {
+		case jobFails:
+			return errors.New("not yet")
+		case jobIsBad:
+			return job.Bury(p.ctx, errors.New("it is bad"))
+		}
+		p.sayRead(&job.Letter)
+		return nil
+	})
 }

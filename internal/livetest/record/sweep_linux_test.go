@@ -29,7 +29,7 @@ const (
 
 var (
 	kinds     = []string{goClient, typeScriptClient, gatewayProgram}
-	userNames = []string{"alice", "bob", "carol"}
+	userNames = []string{"alice", "bob", worker}
 )
 
 // mostDevices is how many a user has at once.
@@ -199,10 +199,13 @@ func (c *cast) finish() {
 	each(c.devices(), func(d *device) { d.demand(order{Do: finishSending}) })
 	each(c.devices(), func(d *device) { d.close(); d.start(notReading); d.demand(order{Do: finishReading}) })
 	until(deadline, func() bool { // A gateway does not say when it has given all.
-		failed := judge.Judge(c.soFar()).Failed
+		failed := judge.Judge(append(c.soFar(), c.deadJobs()...)).Failed
 		return failed[judge.Kept]+failed[judge.NeverDropped] == 0
 	})
 	time.Sleep(time.Second) // in which a repeat would come
+	for _, e := range c.deadJobs() {
+		c.log(e)
+	}
 }
 
 func (u *user) addDevice(reading string) {

@@ -170,6 +170,7 @@ func (v *Verdict) judgeUnread() {
 			receipt, promise := m.told[Receipted], m.told[Promised]
 			switch {
 			case !r.isOwed(m):
+				v.hold(Kept, receipt == nil || v.anyDeviceHas(m), receipt, "%v was delivered, and no device has read it", m)
 			case m.swept: // Its reader may have stopped early, but must have left no gap.
 				v.hold(Ordered, had || m.Number > r.highest[m.From], m.told[Posted], "%s skipped %v", name, m)
 			case receipt != nil:
@@ -179,6 +180,15 @@ func (v *Verdict) judgeUnread() {
 			}
 		}
 	}
+}
+
+func (v *Verdict) anyDeviceHas(m *message) bool {
+	for _, r := range v.readers {
+		if _, had := r.at[m.Label]; had {
+			return true
+		}
+	}
+	return false
 }
 
 func undoes(restore, e *Event) bool {

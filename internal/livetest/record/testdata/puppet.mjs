@@ -1,13 +1,13 @@
 // An application of the TypeScript client, which takes the orders of the sweep as playPuppet does.
 
 import { readFileSync, writeSync } from "node:fs";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 
 const built = (name) => import(pathToFileURL(join(process.env.LANTERNET_RECORD_TYPESCRIPT, name)));
-const { Client, Identity, NotSavedError, parseNetwork, UnlistedError } = await built("index.js");
+const { BadJobError, Client, Identity, NotSavedError, parseNetwork, UnlistedError } = await built("index.js");
 const { directoryStore } = await built("directory.js");
 
 // A line is out before anything that follows it is done, since the process may be killed at any moment.
@@ -45,10 +45,10 @@ function fail(error, Message) {
 
 const sending = [];
 
-function send({ Message, To, Payload, File }) {
+function send({ Message, To, Payload, File, Group }) {
   const data = Uint8Array.from(Buffer.from(Payload, "base64"));
   const options = { onSaved: () => say({ What: "promised", Message }), onAccepted: () => say({ What: "accepted", Message }) };
-  const delivery = File ? client.post(To, data, { ...options, name: "swept.bin" }) : client.send(To, data, options);
+  const delivery = File || Group ? client.post(To, data, { ...options, name: "swept.bin", group: Group || undefined }) : client.send(To, data, options);
   sending.push(delivery.then(({ id }) => say({ What: "receipted", Message, ID: id }), (error) => fail(error, Message)));
 }
 
@@ -57,16 +57,32 @@ function flushAll() {
   return client.flush().catch((error) => (error instanceof NotSavedError ? setTimeout(100).then(flushAll) : fail(error)));
 }
 
+function sayRead({ id, from, proof, missed, encrypted, incomplete, lost, unchecked, data }) {
+  const payload = Buffer.from(data).toString("base64");
+  say({ What: "read", Letter: { id, from, proof, missed, encrypted, incomplete, lost, unchecked, payload } });
+}
+
 // Acknowledges each letter, and flushes after one in four.
+async function takeLetters(untilEmpty) {
+  for await (const mail of client.receive({ untilEmpty })) {
+    sayRead(mail);
+    await mail.acknowledge();
+    if (mail.id < "4") await client.flush().then(() => say({ What: "flushed", All: true }), console.error);
+  }
+}
+
+// Follows `attempt`, in sweep_jobs_linux_test.go.
+async function work(job) {
+  const [, to, number] = Buffer.from(job.data.subarray(0, 50)).toString().split(" ");
+  await setTimeout(5 * (number % 4));
+  if (number % 7 === 3 && job.attempt === 1) throw new Error("not yet");
+  if (to === "dead") throw new BadJobError("it is bad");
+  sayRead(job);
+}
+
 async function read(untilEmpty) {
   const Since = new Date();
-  for await (const mail of client.receive({ untilEmpty })) {
-    const { id, from, proof, missed, encrypted, incomplete, lost, unchecked } = mail;
-    const payload = Buffer.from(mail.data).toString("base64");
-    say({ What: "read", Letter: { id, from, proof, missed, encrypted, incomplete, lost, unchecked, payload } });
-    await mail.acknowledge();
-    if (id < "4") await client.flush().then(() => say({ What: "flushed", All: true }), console.error);
-  }
+  await (basename(dir) === "carol" ? client.work(work, { untilEmpty, workers: 4 }) : takeLetters(untilEmpty));
   if (!closing) say({ What: "drained", Since });
 }
 
