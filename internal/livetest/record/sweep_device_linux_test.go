@@ -21,7 +21,7 @@ import (
 	"github.com/lanternet/lanternet/tools/audit/judge"
 )
 
-// What a device's program can be told to do. It answers each of the last five with a report of done.
+// What a device's program can be told to do. It answers each of the last six with a report of done.
 const (
 	sendMessage   = "send"
 	following     = "follow"
@@ -32,6 +32,7 @@ const (
 	enrol         = "enrol" // read for the first time, and be added if that is refused
 	removeDevice  = "remove"
 	finishSending = "finish sending"
+	listRecords   = "list its records"
 	finishReading = "finish reading"
 )
 
@@ -64,6 +65,7 @@ type report struct {
 	Since         time.Time
 	Unlisted, All bool
 	Letter        sweptLetter
+	Records       []sentRecord
 }
 
 type sweptLetter struct {
@@ -100,6 +102,8 @@ type sentMessage struct {
 	life               *life // that was given the message
 	promised, backedUp bool
 	accepted           bool
+	id                 string // in its receipt
+	unrecorded         bool   // a restore may have taken its record
 }
 
 // device drives a program, and notes what that reports.
@@ -284,6 +288,9 @@ func (d *device) restore(s step) {
 	d.kill()
 	d.copyDir(d.home+".old", d.home)
 	d.restored = true
+	for _, m := range d.messages {
+		m.unrecorded = true
+	}
 	d.forget(func(m *sentMessage) bool { return !m.backedUp })
 	d.log(event{Actor: d.actor, What: restarted, Found: slices.Clone(d.unflushed)})
 	d.start(s.reading)
@@ -361,7 +368,7 @@ func (d *device) hearOutcome(r report) {
 		if m.life == d.life {
 			e.Since = m.posted
 		}
-		m.accepted = true
+		m.accepted, m.id = true, r.ID
 		d.ids.identify(d.actor, m.label, r.ID)
 	}
 	d.log(e)
@@ -387,6 +394,7 @@ func (d *device) hearLetter(got sweptLetter) {
 		d.wrong(d.actor, "%v came after %d missed and %d lost, unchecked: %v", l, got.Missed, got.Lost, got.Unchecked)
 	}
 	d.ids.identify(d.actor, l, got.ID)
+	d.arrived.Store(got.ID, true)
 	if d.user.name == worker {
 		d.lastJobs[lineOf(l)] = l
 	}

@@ -89,6 +89,8 @@ func (g *gatewayUser) tell(o order) {
 				g.hear(report{What: done})
 			}
 		})
+	case listRecords:
+		g.spawn(g.listRecords)
 	case enrol:
 		g.spawn(g.enrol)
 	case removeDevice:

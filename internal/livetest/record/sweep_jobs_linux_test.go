@@ -124,6 +124,7 @@ func (c *cast) deadJobs() (events []event) {
 			return complain("it has what nobody sent: %.300s", line)
 		}
 		c.ids.identify(deadList, m.label, got.ID)
+		c.arrived.Store(got.ID, true)
 		dead = append(dead, m)
 	}
 	slices.SortFunc(dead, func(m, n *sentMessage) int { return m.posted.Compare(n.posted) })

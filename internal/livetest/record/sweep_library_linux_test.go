@@ -126,6 +126,8 @@ func (p *puppet) obey(o order) {
 		var key mail.DeviceKey
 		must(0, key.UnmarshalText([]byte(o.Key)))
 		err = p.RemoveDevice(p.ctx, key)
+	case listRecords:
+		answer.Records, err = p.records()
 	case finishSending:
 		p.sending.Wait()
 	case finishReading:

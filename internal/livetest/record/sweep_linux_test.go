@@ -139,10 +139,11 @@ func drawHistory(random *rand.Rand, length int) (history []step) {
 // cast is the users of one play of a history.
 type cast struct {
 	*recorder
-	users []*user
-	sent  sync.Map // of *sentMessage, by label
-	lost  sync.Map // by actor
-	ids   services // which demands one ID for each message
+	users   []*user
+	sent    sync.Map // of *sentMessage, by label
+	arrived sync.Map // the IDs that were read
+	lost    sync.Map // by actor
+	ids     services // which demands one ID for each message
 }
 
 // user is an identity, all of whose devices run one kind of program.
@@ -202,6 +203,7 @@ func (c *cast) finish() {
 		failed := judge.Judge(append(c.soFar(), c.deadJobs()...)).Failed
 		return failed[judge.Kept]+failed[judge.NeverDropped] == 0
 	})
+	each(c.devices(), (*device).checkRecords)
 	time.Sleep(time.Second) // in which a repeat would come
 	for _, e := range c.deadJobs() {
 		c.log(e)

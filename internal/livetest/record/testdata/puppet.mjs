@@ -104,6 +104,14 @@ const orders = {
     await Promise.all([...sending, flushAll()]);
     say({ What: "done" });
   },
+  async "list its records"() {
+    const Records = [];
+    for (let page = { next: Infinity }; page.next; ) {
+      page = await client.records.list({ before: page.next, limit: 7 });
+      Records.push(...page.records);
+    }
+    say({ What: "done", Records });
+  },
   "finish reading": () => read(true).then(() => say({ What: "done" })),
 };
 
