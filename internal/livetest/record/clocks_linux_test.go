@@ -93,6 +93,11 @@ func setClock(name string, by time.Duration) {
 // buildWithOwnClock builds the program from its own sources, but with a package time whose wall clock is out
 // by as many seconds as a file says. Linux has no other way to give one process a wall clock of its own.
 func buildWithOwnClock(dir string) (program string) {
+	return goWithOwnClock(dir, "lanternet", "../../../cmd/lanternet", "build")
+}
+
+// goWithOwnClock runs a command of go that builds a package so, and returns the file that it has made.
+func goWithOwnClock(dir, name, pkg string, command ...string) (program string) {
 	source := filepath.Join(strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output()))), "src", "time", "time.go")
 	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
 	before, after, found := strings.Cut(string(must(os.ReadFile(source))), reading)
@@ -119,9 +124,10 @@ var clockError = func() *int64 {
 		files[name] = filepath.Join(dir, filepath.Base(name))
 		must(0, os.WriteFile(files[name], []byte(text), 0o600))
 	}
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "lanternet")
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, name)
 	must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": files})), 0o600))
-	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../../cmd/lanternet").CombinedOutput(); err != nil {
+	command = append(command, "-overlay", overlay, "-o", program, pkg)
+	if output, err := exec.Command("go", command...).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
 	return program

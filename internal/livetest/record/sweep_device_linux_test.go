@@ -112,6 +112,7 @@ type device struct {
 	actor, home, key string
 	program          program
 	reading          string
+	ahead            time.Duration // its clock
 
 	mu       sync.Mutex
 	life     *life
@@ -132,6 +133,10 @@ func newDevice(u *user) *device {
 	}
 	must(0, os.MkdirAll(filepath.Join(d.home, u.name), 0o700))
 	u.copyDir(filepath.Join(u.identityDir(u.name), "identity.key"), filepath.Join(d.home, u.name, "identity.key"))
+	if *sweepClocks {
+		d.ahead = []time.Duration{0, 2 * time.Minute, -2 * time.Minute, 3 * time.Second}[(u.made+len(u.name))%4]
+	}
+	setClock(d.home+".clock", d.ahead)
 	d.program = &library{device: d}
 	if u.kind == gatewayProgram {
 		d.program = &gatewayUser{device: d}
@@ -328,7 +333,7 @@ func (d *device) hear(r report) {
 	case read:
 		d.hearLetter(r.Letter)
 	case drained:
-		d.log(event{Actor: d.actor, What: drained, Since: r.Since})
+		d.log(event{Actor: d.actor, What: drained, Since: r.Since.Add(-d.ahead)})
 	case flushed:
 		d.unflushed = slices.DeleteFunc(d.unflushed, func(l label) bool {
 			return l == d.last || r.All && slices.Contains(d.life.letters, l)
@@ -403,7 +408,8 @@ func (d *device) hearLetter(got sweptLetter) {
 }
 
 // launch starts a command, and returns what program.start does.
-func launch(cmd *exec.Cmd, afterwards func()) (*os.Process, func() *os.ProcessState) {
+func (d *device) launch(cmd *exec.Cmd, afterwards func()) (*os.Process, func() *os.ProcessState) {
+	cmd.Env = append(cmd.Env, clockVariable+"="+d.home+".clock")
 	must(0, cmd.Start())
 	return cmd.Process, func() *os.ProcessState {
 		_ = cmd.Wait()

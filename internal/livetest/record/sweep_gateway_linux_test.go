@@ -50,7 +50,7 @@ func (g *gatewayUser) start(stderr io.Writer) (*os.Process, func() *os.ProcessSt
 		g.queue <- o
 	}
 	g.spawn(g.postInOrder)
-	process, wait := launch(cmd, func() {
+	process, wait := g.launch(cmd, func() {
 		g.starting.Lock()
 		cancel()
 		g.starting.Unlock()

@@ -27,7 +27,7 @@ type library struct {
 
 func (l *library) start(stderr io.Writer) (*os.Process, func() *os.ProcessState) {
 	dir := filepath.Join(l.home, l.user.name)
-	cmd := l.command(must(os.Executable()), dir)
+	cmd := l.command(l.puppet, dir)
 	if l.kind == typeScriptClient {
 		cmd = l.command("node", must(filepath.Abs("testdata/puppet.mjs")), dir)
 	}
@@ -38,7 +38,7 @@ func (l *library) start(stderr io.Writer) (*os.Process, func() *os.ProcessState)
 		l.hear(r)
 	}}
 	l.orders = json.NewEncoder(must(cmd.StdinPipe()))
-	return launch(cmd, func() {})
+	return l.launch(cmd, func() {})
 }
 
 func (l *library) tell(o order) { _ = l.orders.Encode(o) } // The process may have ended.

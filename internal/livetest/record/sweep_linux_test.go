@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 var (
 	sweepSeeds = flag.Int("sweep", 1, "how many histories the sweep runs, from that of -seed on")
 	sweepSteps = flag.Int("steps", 60, "how many steps each of the sweep's histories has")
+	// This has devices' guesses refused and lifted. It is off because it builds the standard library again.
+	sweepClocks = flag.Bool("clocks", false, "give each of the sweep's devices a clock that is out by up to 2 minutes")
 )
 
 // The kinds of program that a user can run.
@@ -39,12 +42,21 @@ const mostDevices = 3
 // members fail meanwhile. The users swap programs between the plays, so every program meets every step.
 // A seed fixes the steps, and not how they interleave with the programs' work.
 func TestSweep(t *testing.T) {
+	program, puppet := "", must(os.Executable())
+	if *sweepClocks {
+		dir := t.TempDir()
+		program, puppet = buildWithOwnClock(dir), goWithOwnClock(dir, "puppet", ".", "test", "-c")
+	}
 	for i := range uint64(*sweepSeeds) {
-		t.Run(fmt.Sprint(*seed+i), func(t *testing.T) { sweep(emptyFleet(t), *seed+i) })
+		t.Run(fmt.Sprint(*seed+i), func(t *testing.T) {
+			f := emptyFleet(t)
+			f.program = cmp.Or(program, f.program)
+			sweep(f, puppet, *seed+i)
+		})
 	}
 }
 
-func sweep(f *fleet, seed uint64) {
+func sweep(f *fleet, puppet string, seed uint64) {
 	typeScript()
 	params := realParams()
 	params.MinSeats, params.SplitSeats, params.MaxSeats = 4, 5, 8
@@ -53,7 +65,8 @@ func sweep(f *fleet, seed uint64) {
 	playing, stop := context.WithCancel(f.Context())
 	var plays sync.WaitGroup
 	for shift := range kinds {
-		plays.Go(func() { f.run(kinds[shift]+"-first", func(f *fleet) { newCast(f, shift).play(history) }) })
+		play := func(f *fleet) { newCast(f, puppet, shift).play(history) }
+		plays.Go(func() { f.run(kinds[shift]+"-first", play) })
 	}
 	go func() { plays.Wait(); stop() }()
 	defer plays.Wait()
@@ -103,6 +116,7 @@ type action struct {
 
 var actions = []action{
 	{"send", 14, (*device).sendTexts},
+	{"send from each device in turn", 3, func(d *device, s step) { d.user.takeTurns(s) }},
 	{"send a file", 4, (*device).sendFile},
 	{"wait for receipts", 3, func(d *device, _ step) { d.demand(order{Do: finishSending}) }},
 	{"kill", 4, func(d *device, s step) { d.kill(); d.start(s.reading) }},
@@ -110,7 +124,7 @@ var actions = []action{
 	{"fail writes", 3, (*device).failWrites},
 	{"back up", 3, (*device).backUp},
 	{"restore", 3, (*device).restore},
-	{"add a device", 1, func(d *device, s step) { d.user.addDevice(s.reading) }},
+	{"add a device", 2, func(d *device, s step) { d.user.addDevice(s.reading) }},
 	{"lose a device", 1, (*device).lose},
 }
 
@@ -139,6 +153,7 @@ func drawHistory(random *rand.Rand, length int) (history []step) {
 // cast is the users of one play of a history.
 type cast struct {
 	*recorder
+	puppet  string // the Go client's program
 	users   []*user
 	sent    sync.Map // of *sentMessage, by label
 	arrived sync.Map // the IDs that were read
@@ -154,11 +169,11 @@ type user struct {
 	made       int
 }
 
-func newCast(f *fleet, shift int) *cast {
+func newCast(f *fleet, puppet string, shift int) *cast {
 	f.dir = filepath.Join(f.dir, kinds[shift]+"-first")
 	f.check(os.MkdirAll(filepath.Join(f.dir, "net"), 0o700))
 	f.copyDir(filepath.Join(f.dir, "..", "net", "network.json"), f.networkFile())
-	c := &cast{recorder: &recorder{fleet: f}}
+	c := &cast{recorder: &recorder{fleet: f}, puppet: puppet}
 	c.ids.recorder = c.recorder
 	for i, name := range userNames {
 		c.name(name, fmt.Sprint(i%2))
@@ -207,6 +222,14 @@ func (c *cast) finish() {
 	time.Sleep(time.Second) // in which a repeat would come
 	for _, e := range c.deadJobs() {
 		c.log(e)
+	}
+}
+
+// takeTurns leaves about the time of a receipt between messages, so that some must follow another device's.
+func (u *user) takeTurns(s step) {
+	for i := range min(2+s.count, 8) {
+		u.devices[i%len(u.devices)].post(userNames[s.to], s.size, false)
+		time.Sleep(min(s.delay, 100*time.Millisecond))
 	}
 }
 

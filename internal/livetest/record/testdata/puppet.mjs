@@ -6,6 +6,11 @@ import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 
+const ahead = 1000 * Number(readFileSync(process.env.LANTERNET_RECORD_CLOCK).readBigInt64LE());
+const trueNow = Date.now;
+Date.now = () => trueNow() + ahead;
+globalThis.Date = new Proxy(Date, { construct: (date, given) => new date(...(given.length > 0 ? given : [date.now()])) });
+
 const built = (name) => import(pathToFileURL(join(process.env.LANTERNET_RECORD_TYPESCRIPT, name)));
 const { BadJobError, Client, Identity, NotSavedError, parseNetwork, UnlistedError } = await built("index.js");
 const { directoryStore } = await built("directory.js");
