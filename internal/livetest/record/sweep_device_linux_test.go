@@ -102,8 +102,7 @@ type sentMessage struct {
 	life               *life // that was given the message
 	promised, backedUp bool
 	accepted           bool
-	id                 string // in its receipt
-	unrecorded         bool   // a restore may have taken its record
+	id                 string // in a receipt since the last restore
 }
 
 // device drives a program, and notes what that reports.
@@ -294,7 +293,7 @@ func (d *device) restore(s step) {
 	d.copyDir(d.home+".old", d.home)
 	d.restored = true
 	for _, m := range d.messages {
-		m.unrecorded = true
+		m.id = ""
 	}
 	d.forget(func(m *sentMessage) bool { return !m.backedUp })
 	d.log(event{Actor: d.actor, What: restarted, Found: slices.Clone(d.unflushed)})

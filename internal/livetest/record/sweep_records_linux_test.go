@@ -27,7 +27,7 @@ func (d *device) checkRecords() {
 	}
 	d.mu.Lock()
 	for _, m := range d.messages {
-		if m.id != "" && !m.unrecorded && !delivered[m.id] {
+		if m.id != "" && !delivered[m.id] {
 			d.wrong(d.actor, "its %s has no record of the receipt of %v", d.kind, m.label)
 		}
 	}
