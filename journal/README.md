@@ -156,6 +156,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Runs of the tests, and tests that were replaced](test-runs.md)
 - [Tests that failed by chance](failures-by-chance.md)
 - [The checks after the last fixes](last-checks.md)
+- [One sweep for both clients and the gateway](sweep.md), and [independent checks since 252d2197](independent-checks.md)
 - [The promises at aae01a19](promises-at-aae01a19.md)
 - [The checks of the promises, run by run](audits.md)
 - [One checker for all runs on real processes](one-checker.md), and [the promises with their bugs](promises-and-their-bugs.md)

@@ -1,0 +1,53 @@
+# Independent checks since 252d2197
+
+A model that wrote none of the product made these checks, on four cores of a shared machine. `make record` and `make outsider` ask for six.
+
+## Runs before the new features
+
+| Run | Commit | Outcome |
+|---|---|---|
+| `make everyday`, all but `backups` | c2308029 | 29 passed. **`roaming` failed:** the gateway's receipts took up to 9.2 s of its 5. Three other schedules, a sweep and builds shared the cores. |
+| `roaming` and `backups`, with a core each | 399a55bc | Both passed. `roaming`'s slowest receipt took 4.7 s, so [EV2](bugs/EV2.md) stays open. |
+| `make record`, two at a time | 632432c8 | All passed but **`…ThroughLeavesMergesAndSplits`,** whose receipts took up to 34.7 s. Its 77 nodes shared the cores with another scenario and a sweep. Nothing was lost. |
+| That scenario, nearly alone | 399a55bc | Passed, with 3.0 s. |
+| 600 confirmations through one gateway | c2308029 | 15 ms of CPU for each, from first to last. Its memory grew from 10 to 33 MB. |
+| Uneven load from all clients, with restored gateways and failing stores | 2b7cadaf | 14,210 receipts and 2,975 confirmations under 198 faults, and nothing wrong. Four planted violations were caught. |
+
+The last two are older scripts, whose readers now have `--confirm-all`. Their demands are unchanged.
+In `TestUpKeepsItsMailHoweverItIsStopped` the run had inherited an ignored SIGHUP, so that round was ended with SIGTERM.
+
+## The new features, from the manual alone
+
+| Feature | Found | Held |
+|---|---|---|
+| `work`, `dead` | A job ran beside its orphan after a kill. A command that could not start buried every job. A grandchild held its group up. An empty `--group` was taken as none. | Bad flags, hostile group names, files, retries, no confirmation of a dead job |
+| `send --to` | A restored mailing reached all 60 recipients twice. A list on standard input sent empty messages. | Seven kills in one mailing. After the fix, restores with files and with mail in between. |
+| `sent`, `GET /v1/messages` | A withdrawal of a delivered key answered 204, and erased its receipt. | Pages, malformed filters, exported receipts |
+| `name`, `map` | Nothing | CSV with a BOM, UTF-16, clashes with own names, a foreign `Host` |
+
+All were fixed. [The sweep](sweep.md) found three more.
+
+The changes to keys, the healing, handovers and guesses were only read, the last in its documents. No hole in a promise was found. One hostile member can switch a section's quick failover off, with a large proposal every ten seconds. Mail then waits for a whole timeout, as it used to.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| The check of new links ([SF1](bugs/SF1.md)) | It was looser, for an asker that is wiped and then restored. **Restored,** with a case that shows it. |
+| The check of a twinned anchor ([HG121](bugs/HG121.md)) | Looser only for a node that counts as hostile, to which nothing is promised. Left. |
+| The draw of `sim --users` | A restore now takes more nodes. The case that it no longer draws, of a reserve that keeps its disk, is a stated limit. Only a member's case has a test. |
+| The lab's delay line | Each write still waits its whole delay, in order. A loss is now drawn for each write or 64 KiB, and not each 16 KiB, which flatters large messages on lossy lines. It ignores deadlines. |
+| [WA61](bugs/WA61.md)'s script | The same demand. It only names the sender that may be confirmed to. |
+| The tests of the gateway's backlog and journal, of signed roots, and of open rounds | As strict, or gone with their mechanism. |
+
+## Five limits, attacked again
+
+[impossible.md](impossible.md) has the arguments. None of the five can be removed, but four can be narrowed.
+
+| Limit | Attack | Outcome |
+|---|---|---|
+| [WA56](bugs/WA56.md), a busy copy | A reading deposes nobody, so a copy can read while it pauses. | Built. Only the outage is left. |
+| [LM2](bugs/LM2.md), a reused pass | A restarted node need not refuse all readers for ten minutes. It can demand a pass that is dated after its start plus `skew`, and name that time as it refuses. | Not built. It changes both clients, fails if the node's clock goes back too, and the watcher can still use a pass first. |
+| [LM3](bugs/LM3.md), an unwanted device | A rule cannot be taken back, but it can be followed. A refused reader can have a retraction accepted behind it, before it reports the refusal. | Not built. It needs a new kind of rule, and a reader that is killed before then is still listed. The limit only keeps mail. |
+| [KN7](bugs/KN7.md), an addition that a restore undoes | A reader that has seen the longer list can tell that from a removal: the rule's stream has head 0, and no acknowledgement. It could add the device again before it acknowledges. | Not built. It leaves a device that is still joining, of which no running program knows. It would also bring back a removed device whose stream has been forgotten. `sim --users --seed 900299` still failed at 569e9def, and its check was left as it is. |
+| [LM5](bugs/LM5.md), a sender's count | The sender could sign a running total into each stream. | That fails for a sender with no state, or one that never writes again. The argument from n bits stands. |
