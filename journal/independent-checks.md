@@ -25,9 +25,9 @@ In `TestUpKeepsItsMailHoweverItIsStopped` the run had inherited an ignored SIGHU
 | `sent`, `GET /v1/messages` | A withdrawal of a delivered key answered 204, and erased its receipt. | Pages, malformed filters, exported receipts |
 | `name`, `map` | Nothing | CSV with a BOM, UTF-16, clashes with own names, a foreign `Host` |
 
-All were fixed. [The sweep](sweep.md) found three more.
+All were fixed. [The sweep](sweep.md) found five more.
 
-The changes to keys, the healing, handovers and guesses were only read, the last in its documents. No hole in a promise was found. One hostile member can switch a section's quick failover off, with a large proposal every ten seconds. Mail then waits for a whole timeout, as it used to.
+The changes to keys, the healing, handovers and guesses were only read, the last in its documents. One hole was found, by two readers apart: cbc49591 let a liar's `Confirm` end a standby's search, against P4. A holder that faces two members needs only one of them to lie. It was reverted. One hostile member can switch a section's quick failover off, with a large proposal every ten seconds. Mail then waits for a whole timeout, as it used to.
 
 ## Changed tests
 
