@@ -51,6 +51,9 @@ Every rule in package `recovery` that speaks of a decision would have to speak o
 
 **A try that failed.** Descriptions first carried as many bodies as fitted. The leader then checked a part of each report's junk one signature at a time, lost its round, and `TestJunkOnManyStreamsDoesNotLengthenThePause` paused for 17 s.
 
+**The aim for `world.json` is missed.** Its worst 10 s were to have at most 1.3 times the p99 of the median 10 s. They have 1,414 ms against 778, which is 1.8, and an earlier build had 1,136.
+That span has a pause of 890 ms. At c2308029, whose churn fell otherwise, the figures were 1,318 and 1,008. The median has fallen through other work.
+
 ## Splits and merges
 
 A parcel that waited for its round was dropped if the new key took its holder's seat, or its half of the section. The holder now passes it on as an offer. In one merge that took the longest wait of mail for the side that yields from 4.3 s to 2.8.
