@@ -62,10 +62,11 @@ func (n *node) word(r call.Marks) (answer call.Word) {
 		place := n.place(mail.AddressOf(r.Asker), r.Device)
 		answer.Past.Own = !n.takesDevice(&r.Question)
 		answer.Acknowledged, answer.Dropped = make([]call.Number, len(r.Streams)), make([]call.Number, len(r.Streams))
+		others, rules := n.others(), n.ruleBoxes()
 		for _, asked := range r.Streams {
-			answer.Others = append(answer.Others, n.others(asked))
+			answer.Others = append(answer.Others, others(asked))
 			if r.Rules {
-				answer.Standings = append(answer.Standings, n.standing(asked))
+				answer.Standings = append(answer.Standings, standingBy(rules, asked))
 			}
 		}
 		for s, b := range n.boxes {
@@ -160,17 +161,34 @@ func (n *node) sent(sender quorum.PublicKey) *call.Sent {
 	return sent
 }
 
-// others sums up the streams beside one, if any of them is unread.
-func (n *node) others(asked mail.Stream) call.Number {
-	sum, unread := uint64(0), false
-	for s, b := range n.boxes {
-		if s != asked && s.Sender == asked.Sender && s.Recipient == asked.Recipient {
-			sum ^= stream.Share(&s, uint64(b.delivered))
-			unread = unread || int(b.released()) < b.delivered
+// others returns a function that sums up the streams beside one, if any of them is unread.
+// The function holds until the boxes change.
+func (n *node) others() func(mail.Stream) call.Number {
+	type tally struct {
+		sum    uint64
+		unread int
+	}
+	tallyOf := func(s mail.Stream, b *box) tally {
+		own := tally{sum: stream.Share(&s, uint64(b.delivered))}
+		if int(b.released()) < b.delivered {
+			own.unread = 1
 		}
+		return own
 	}
-	if !unread {
-		return 0
+	pairOf := func(s mail.Stream) mail.Stream { return mail.Stream{Sender: s.Sender, Recipient: s.Recipient} }
+	pairs := make(map[mail.Stream]tally)
+	for s, b := range n.boxes {
+		all, own := pairs[pairOf(s)], tallyOf(s, b)
+		pairs[pairOf(s)] = tally{all.sum ^ own.sum, all.unread + own.unread}
 	}
-	return call.Number(sum)
+	return func(asked mail.Stream) call.Number {
+		all, own := pairs[pairOf(asked)], tally{}
+		if b, ok := n.boxes[asked]; ok {
+			own = tallyOf(asked, b)
+		}
+		if all.unread == own.unread {
+			return 0
+		}
+		return call.Number(all.sum ^ own.sum)
+	}
 }
