@@ -62,6 +62,40 @@ func TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour(t *testi
 	knownbug.Expect(t, "HG74", `^P4 .* sections 0/\S+ to 0`, knownbug.If(w.failed(), "%v", w.violation))
 }
 
+// The same wait begins before the seal. The members have asked to close the key, so each may have sealed and forgotten it.
+func TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour(t *testing.T) {
+	t.Parallel()
+	begin := func() (*World, *Stream, []*Node) {
+		sections := []Section{{Prefix("0"), 7}, {Prefix("1"), 7}}
+		w := New(Setup{Seed: 1, Params: Small(), Anchors: 1, Latency: 50 * time.Millisecond, Sync: time.Millisecond, Sections: sections})
+		s := w.NewApp(Prefix("0")).Open(w.NewApp(Prefix("0")))
+		s.Send(5, 100)
+		w.Run(10 * time.Second)
+		w.Pause(w.ordinary("1")[:3]...)
+		w.ordinary("0")[0].Leave()
+		return w, s, w.Members(Prefix("0").First())
+	}
+	sealed := func(n *Node) bool {
+		status, _ := n.Status()
+		return status.Stage == call.Sealed
+	}
+	rehearsal, _, members := begin()
+	for end := rehearsal.now + time.Minute; !slices.ContainsFunc(members, sealed); rehearsal.Run(time.Millisecond) {
+		if rehearsal.now > end || rehearsal.failed() {
+			t.Fatalf("no member has sealed the key: %v", rehearsal.violation)
+		}
+	}
+	w, s, members := begin()
+	w.Run(rehearsal.now - time.Millisecond - w.now)
+	if slices.ContainsFunc(members, sealed) {
+		t.Fatal("a member has sealed the key before the power cut")
+	}
+	w.PowerOff(members...).For(250 * time.Millisecond)
+	s.Send(1, 100)
+	w.Await("the receipt", 2*Deadline, func() bool { return s.Pending() == 0 })
+	knownbug.Expect(t, "HG74", `^P4 .* sections 0/\S+ to 0`, knownbug.If(w.failed(), "%v", w.violation))
+}
+
 // leadersOf returns a key's members in the order in which they lead its agreement.
 func leadersOf(w *World, key chain.Trusted) (leaders []*Node) {
 	config := agreement.Config{Generation: key.Generation, Roster: key.Roster}
