@@ -49,4 +49,4 @@ The sweep has no replies, confirmations, blocks, withdrawals, retries of dead jo
 | TypeScript's `close` had not ended after 30 s, in seed 507 of 100 steps. A job was going to the dead list, a write had failed a second before, and a node was restarting. Nothing was lost. | **Not traced.** It did not repeat in 18 replays, nor in 412 closings amid dying jobs. |
 | With three live gateways of one identity, on full cores, one waited 41 s for receipts. | Open, in [EV2](bugs/EV2.md) |
 
-Two early failures were the driver's. It did not delete the keys of a lost gateway, as a 410 tells it to. And it took a failed `flush` for a message that was not sent.
+Three failures were the driver's. It listed a restored gateway's records while its own repeated posts were pending, in four of seven runs of seed 1; it now waits for their 200s, and still allows no pending record. It did not delete the keys of a lost gateway, as a 410 tells it to. And it took a failed `flush` for a message that was not sent.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -29,8 +30,9 @@ type gatewayUser struct {
 	work     sync.WaitGroup
 	queue    chan order
 
-	posts     []order
-	delivered sync.Map // by label
+	posts      []order
+	delivered  sync.Map     // by label
+	unanswered atomic.Int64 // posts to this process that have yet to get a 200
 }
 
 func (g *gatewayUser) start(stderr io.Writer) (*os.Process, func() *os.ProcessState) {
@@ -49,6 +51,7 @@ func (g *gatewayUser) start(stderr io.Writer) (*os.Process, func() *os.ProcessSt
 	for _, o := range g.posts[max(first-3, 0):] {
 		g.queue <- o
 	}
+	g.unanswered.Store(int64(len(g.queue)))
 	g.spawn(g.postInOrder)
 	process, wait := g.launch(cmd, func() {
 		g.starting.Lock()
@@ -77,6 +80,7 @@ func (g *gatewayUser) tell(o order) {
 	switch o.Do {
 	case sendMessage:
 		g.posts = append(g.posts, o)
+		g.unanswered.Add(1)
 		g.queue <- o
 	case following, draining:
 		g.startReading()
@@ -187,6 +191,7 @@ func (g *gatewayUser) post(o order, wait int, enough ...int) int {
 			must(0, json.Unmarshal(body, &answer))
 			r = report{What: receipted, Message: o.Message, ID: answer.Receipt.ID}
 			g.delivered.Store(o.Message, true)
+			defer g.unanswered.Add(-1)
 		case http.StatusAccepted:
 			r.What = promised
 		case http.StatusGone:

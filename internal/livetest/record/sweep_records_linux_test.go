@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 )
@@ -60,7 +61,13 @@ func (p *puppet) records() (records []sentRecord, err error) {
 	}
 }
 
+// listRecords first waits for the keys that were posted again, which a restored gateway rightly lists as pending.
 func (g *gatewayUser) listRecords() {
+	for g.unanswered.Load() > 0 {
+		if !pause(g.ctx, 50*time.Millisecond) {
+			return
+		}
+	}
 	answer := report{What: done}
 	for before := ""; before != "&before="; {
 		status, body := g.call(http.MethodGet, fmt.Sprint("messages?limit=", recordsPage, before), nil)
