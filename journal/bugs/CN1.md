@@ -64,4 +64,17 @@ nothing else tells a slow line before it is full. At 4 Mbit/s the test had passe
 With seed 1, builds of one day gave 22 to 42 s at 4 Mbit/s, so that test still passes by chance. Two more tries did not help, with seeds 1 to 4, where the build gave 23 to 28 s.
 A least room of 70 KiB gave 18 to 33 s, and letting small sends past a full window 20 to 34 s.
 
+A trace of a wait of 36 s showed a coordinator that answered every member that was behind at once, with a whole inbox's run. That put 40 s on its line.
+While a round is overdue, members now wait in a queue once 512 KiB of pieces are unanswered. That is one more state, since a coordinator has no other measure of its line.
+
+| At 4 Mbit/s | Seeds | Longest waits |
+|---|---|---|
+| No queue | 6 | 19 to 39 s |
+| Members are turned away beyond 2 MiB; beyond 1 MiB | 6; 6 | 23 to 30 s; 20 to 28 s |
+| Beyond 512 KiB | 12 | 17 to 28 s |
+| The same, and a least room of 70 KiB | 12 | 14 to 25 s |
+| **The same, but they wait in a queue,** or on a fast line each would wait for a repeat | 12 | 17 to 28 s |
+
+At 3 Mbit/s that gives 22 to 40 s with four seeds.
+
 **Known issue.** On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost.

@@ -138,7 +138,7 @@ func (r *Rounds) excuse(round *round, seat int) {
 
 // Lost stops waiting for a member whose connection has broken.
 func (r *Rounds) Lost(node quorum.PublicKey) {
-	r.forgetPieces(func(name lack, _ piece) bool { return name.member == node })
+	r.pieces.forgetMember(node)
 	member, ok := r.panel.members[node]
 	if !ok {
 		return
