@@ -34,7 +34,7 @@ var oversized = map[string]int{
 	"internal/protocol/clientcore.section":  44,
 	"internal/protocol/inbox.Inbox":         53,
 	"internal/protocol/leader.Leaders":      78,
-	"internal/protocol/round.Rounds":        88,
+	"internal/protocol/round.Rounds":        87,
 	"internal/protocol/space.Accounts":      44,
 	"internal/protocol/stream.Ledger":       49,
 	"internal/protocol/table.Table":         45,
