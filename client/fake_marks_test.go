@@ -134,7 +134,14 @@ func (b *box) top() (top mail.SignedRank) {
 
 // refutes reports whether a quorum's voters would refuse a message for its guess.
 func (w *world) refutes(m *mail.Message) bool {
-	if own := w.boxes[m.Stream]; !mail.IsGuess(m.Rank) || own != nil && m.Number() <= uint64(len(own.messages)) {
+	own := w.boxes[m.Stream]
+	if own != nil && m.Number() <= uint64(len(own.messages)) {
+		return false
+	}
+	if mail.IsRaised(m.Rank) && own != nil && own.lift.Rank < m.Rank {
+		return w.others()(m.Stream) != 0
+	}
+	if !mail.IsGuess(m.Rank) {
 		return false
 	}
 	for other, b := range w.boxes {
@@ -163,7 +170,7 @@ func (n *node) sent(sender quorum.PublicKey) *call.Sent {
 
 // others returns a function that sums up the streams beside one, if any of them is unread.
 // The function holds until the boxes change.
-func (n *node) others() func(mail.Stream) call.Number {
+func (w *world) others() func(mail.Stream) call.Number {
 	type tally struct {
 		sum    uint64
 		unread int
@@ -177,13 +184,13 @@ func (n *node) others() func(mail.Stream) call.Number {
 	}
 	pairOf := func(s mail.Stream) mail.Stream { return mail.Stream{Sender: s.Sender, Recipient: s.Recipient} }
 	pairs := make(map[mail.Stream]tally)
-	for s, b := range n.boxes {
+	for s, b := range w.boxes {
 		all, own := pairs[pairOf(s)], tallyOf(s, b)
 		pairs[pairOf(s)] = tally{all.sum ^ own.sum, all.unread + own.unread}
 	}
 	return func(asked mail.Stream) call.Number {
 		all, own := pairs[pairOf(asked)], tally{}
-		if b, ok := n.boxes[asked]; ok {
+		if b, ok := w.boxes[asked]; ok {
 			own = tallyOf(asked, b)
 		}
 		if all.unread == own.unread {

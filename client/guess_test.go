@@ -1,14 +1,12 @@
 package client_test
 
 import (
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -149,13 +147,14 @@ func TestAGuessThatHasArrivedIsNotLifted(t *testing.T) {
 }
 
 // repeat has a new client of alice's repeat a letter to bob.
-func (w *world) repeat(m mail.Message, text string) {
+func (w *world) repeat(m mail.Message, text string, held bool) error {
 	w.Helper()
 	original := client.Original{
 		To: client.IdentityOf(bob()), Nonce: m.Stream.Nonce, After: m.After, Salt: m.Salt, ID: m.Position(w.chain.Network).Hash,
+		Held: held,
 	}
 	_, err := original.Repeat(w.within(time.Minute), w.connected(client.Config{Secret: alice()}), []byte(text))
-	w.must(err)
+	return err
 }
 
 // The nearest member keeps a client's guesses, and the receipt that has a lift. Another client repeats both letters.
@@ -177,20 +176,23 @@ func TestARepeatLetsNoGuessPass(t *testing.T) {
 		}
 		w.do(func() { liar.conduct = keep })
 		c := w.connected(client.Config{Secret: alice()})
-		w.repeat(w.send(c, "1").Message, "1")
+		w.must(w.repeat(w.send(c, "1").Message, "1", false))
 		close(repeated)
 		other := w.fromAFastClock("2")
 		w.do(func() { other.delivered++ })
 		m := w.send(c, "3").Message
 		time.Sleep(deliverTime)
 		w.must(c.Close())
-		w.repeat(m, "3")
-		w.do(func() { w.boxes[m.Stream].messages[1] = *guess.Load() })
-		var got []string
-		for letter := range w.open(client.Config{Secret: bob(), Raw: true}).Drain(w.within(time.Minute)) {
-			got = append(got, string(letter.Payload))
+		if w.repeat(m, "3", false) == nil {
+			w.do(func() { w.boxes[m.Stream].messages[1] = *guess.Load() })
+			w.rawMailboxHas("1", "2", "3")
+			return
 		}
-		knownbug.Expect(w, "GU8", `read \["1" "3" "2"\]`, knownbug.If(!slices.Equal(got, []string{"1", "2", "3"}), "read %q", got))
+		reader := w.open(client.Config{Secret: bob(), Raw: true})
+		w.marked(reader, "1", "2")
+		w.must(reader.Flush(w.within(time.Minute)))
+		w.must(w.repeat(m, "3", false))
+		w.marked(reader, "3")
 	})
 }
 
@@ -207,7 +209,7 @@ func TestARepeatDisplacesNoLift(t *testing.T) {
 		m := w.send(c, "3").Message
 		w.must(c.Close())
 		w.watchSends(func(call.Send) error { return nil })
-		w.repeat(m, "3")
+		w.must(w.repeat(m, "3", true)) // a client shows no guess behind its own lift
 		w.do(func() { w.boxes[m.Stream].messages[0] = *guess.Load() })
 		w.rawMailboxHas("1", "2", "3")
 	})

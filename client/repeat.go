@@ -29,12 +29,18 @@ type Original struct {
 	After mail.Position // of the message before, which must have had its receipt
 	Salt  uint64
 	ID    quorum.Hash // zero for a letter of several parts
+	// Held says that the signer had Config.Hold, and so has shown no node an unchecked rank. A repeat then never waits for
+	// the recipient to read. It is off by default, since a false claim can cost the letter its order with other clients'
+	// mail (journal/bugs/GU8.md).
+	Held bool
 }
 
 // Repeat sends a letter of Client.Send through a client of the same identity, as a backup of its signer would, and
 // waits for its receipt. It is the same letter, so it arrives once. Any other payload is refused, if there is an ID.
-// Nothing is saved, and after an error the letter may still arrive. A signer that is still sending must have Config.Hold,
-// or its later letters may lose their order with other clients' mail.
+// Nothing is saved, and after an error the letter may still arrive.
+//
+// Once a letter has been ranked anew, as a repeat does, the repeat of a later one in its stream waits until the recipient
+// has read the identity's other streams, unless Held is set.
 func (o Original) Repeat(ctx context.Context, c *Client, payload []byte) (Delivery, error) {
 	if mail.NeedsEnvelope(payload) {
 		return o.RepeatPost(ctx, c, mail.Envelope{Size: int64(len(payload))}, bytes.NewReader(payload))
@@ -101,7 +107,8 @@ func (o Original) repeat(
 			burst = append(burst, clientcore.Signed{Message: message, Position: after})
 		}
 		if last || len(burst) == repeatBurst {
-			delivery, err = sendAsBackup(ctx, c, burst)
+			opens := burst[0].Message.After == o.After // later parts are read behind the first in any case
+			delivery, err = sendAsBackup(ctx, c, burst, opens && !o.Held)
 			burst = nil
 		}
 	}
@@ -110,21 +117,21 @@ func (o Original) repeat(
 
 // sendAsBackup waits for the receipt of the last of some messages, which follow each other.
 // A client of their own keeps the stream out of c's order, state and outcomes.
-func sendAsBackup(ctx context.Context, c *Client, messages []clientcore.Signed) (Delivery, error) {
+func sendAsBackup(ctx context.Context, c *Client, messages []clientcore.Signed, guessed bool) (Delivery, error) {
 	backup, err := Open(Config{
 		Network: c.config.Network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, Log: noLog,
 	})
 	if err != nil {
 		return Delivery{}, err
 	}
-	delivery, err := restoreSigned(backup, messages).Delivered(ctx)
+	delivery, err := restoreSigned(backup, messages, guessed).Delivered(ctx)
 	return delivery, errors.Join(err, backup.Close())
 }
 
-func restoreSigned(c *Client, messages []clientcore.Signed) (last *Sending) {
+func restoreSigned(c *Client, messages []clientcore.Signed, guessed bool) (last *Sending) {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
-	o := c.sender.addStream(c.driver.machine.RestoreSigned(&c.identity, messages))
+	o := c.sender.addStream(c.driver.machine.RestoreSigned(&c.identity, messages, guessed))
 	o.restored = true
 	last = o.queue[len(o.queue)-1]
 	c.driver.turn()

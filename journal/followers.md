@@ -41,7 +41,7 @@ It removes the poll for followers, the lift that raised nothing, and the rule by
 
 The poll stays for held messages, for a stream that has a lift or has stalled, and for a first message after an earlier stream.
 
-Held messages could guess, but should not. A gateway's copies repeat each other's letters while both run. Each repeat is a lift, behind which the original's guesses would wait. And a repeat behind a lift takes an odd rank, which voters do not check, so a liar could serve such a guess. That needs a program that repeats two letters of a client which still sends and does not hold them, and it was so before for an idle stream's guess ([GU8](bugs/GU8.md)). A gateway's poll overlaps its key log, so it costs only CPU.
+Held messages could guess, but should not. A gateway's copies repeat each other's letters while both run. Each repeat is a lift, behind which the original's guesses would wait. And a repeat behind a lift can take an odd rank, which voters do not check, only because a liar has no guess to serve in its place ([GU8](bugs/GU8.md)). A gateway's poll overlaps its key log, so it costs only CPU.
 
 ## What it gains
 

@@ -15,6 +15,7 @@ const (
 	neverRaises    flaw = "a lift leaves its followers as they are"
 	bareSequel     flaw = "a sequel's claims carry no lift"
 	confirmsByLift flaw = "a guess that is in order gets an unannounced lift"
+	oddRepeat      flaw = "voters do not check a repeat behind a lift"
 
 	readLate = "a message is read after one that must follow it"
 )
@@ -49,6 +50,7 @@ type followerState struct {
 	bare, lifting uint8      // how far the stream is certified without a lift, and with one
 	lifters       [2]lifter
 	rival         signedLift
+	repeat        lifter // of the second message, by a client that has only its content
 }
 
 type followers struct {
@@ -77,6 +79,7 @@ func (f followers) Moves(s followerState, move mover[followerState]) {
 	for i := range f.copies {
 		f.lift(s, i, move)
 	}
+	f.repeat(s, move)
 	if next := s; f.flaw == confirmsByLift {
 		next.rival = signedLift{1, rivalGuess}
 		move("a clone finds its rival in order", false, next)
@@ -141,6 +144,22 @@ func (f followers) lift(s followerState, who int, move mover[followerState]) {
 	}
 }
 
+// repeat announces a rank for the second message if the first has a lift, and signs it as a raised one.
+func (f followers) repeat(s followerState, move mover[followerState]) {
+	if s.sent < 2 || s.delivered != 1 || s.lifting == 0 {
+		return
+	}
+	switch next := s; s.repeat.step {
+	case guessing:
+		next.own = max(s.beside, s.own) + 1
+		next.repeat = lifter{step: announced, lift: signedLift{2, next.own}}
+		move("a repeat announces its rank", false, next)
+	case announced:
+		next.repeat.step = lifted
+		move("a repeat signs", false, next)
+	}
+}
+
 // asked returns the state once a quorum has answered a lifter, which confirms its guesses or announces a lift.
 func (s followerState) asked(who int, l lifter) followerState {
 	if followerGuesses[l.lift.number-1] <= l.above {
@@ -161,6 +180,8 @@ func (f followers) passes(s *followerState, i uint8) bool {
 		return true
 	case s.raised[i] > 0 && (behind && s.carried.rank >= s.raised[i] || f.flaw == raisedAlone):
 		return true
+	case i == 1 && s.repeat.step == lifted && (behind && s.carried.rank >= s.repeat.lift.rank || f.flaw == oddRepeat):
+		return true
 	}
 	return i > 0 && f.flaw == inherits || behind && f.flaw == liftClearsAll
 }
@@ -175,6 +196,9 @@ func (f followers) certify(s followerState, last uint8, move mover[followerState
 			return
 		}
 		rank := followerGuesses[i]
+		if i == 1 && s.repeat.step == lifted {
+			rank = min(rank, s.repeat.lift.rank)
+		}
 		applies := lift.number == i+1 || lift.number <= i && f.flaw != liftsOne
 		if applies && f.flaw != bareSequel {
 			rank = max(rank, lift.rank)
@@ -201,6 +225,9 @@ func (followers) Broken(s followerState) string {
 			return readEarly
 		}
 		highest := max(followerGuesses[i], s.raised[i])
+		if i == 1 && s.repeat.step == lifted {
+			highest = max(highest, s.repeat.lift.rank)
+		}
 		for _, l := range s.lifts() {
 			if l.number <= i+1 {
 				highest = max(highest, l.rank)
@@ -229,7 +256,7 @@ func TestGuessesThatFollowGuesses(t *testing.T) {
 	check(t, "and a copy", followers{copies: 2}, "")
 	check(t, string(neverRaises), followers{neverRaises, 1}, stuck)
 	check(t, string(confirmsByLift), followers{confirmsByLift, 1}, readLate)
-	for _, planted := range []flaw{inherits, liftClearsAll, raisedAlone, liftsOne, secondLift, bareSequel} {
+	for _, planted := range []flaw{inherits, liftClearsAll, raisedAlone, liftsOne, secondLift, bareSequel, oddRepeat} {
 		check(t, string(planted), followers{planted, 2}, readEarly)
 	}
 }

@@ -150,7 +150,7 @@ func repeat(
 	defer cancel()
 	at := claim.Place
 	original := client.Original{
-		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash,
+		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash, Held: true,
 		After: mail.Position{Number: at.Number() - 1, Hash: at.After},
 	}
 	switch {

@@ -10,7 +10,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [GU8](GU8.md): If a program calls `Original.Repeat` for two letters of a client that still sends without `Config.Hold`, a hostile member can have the second read before mail from a faster clock that it should follow. Nothing is lost, and gateways hold their letters. (`TestARepeatLetsNoGuessPass`)
+None is open.
 
 ## Limits that can lose mail or answer wrongly
 

@@ -52,6 +52,11 @@ func orderMutants() []mutant {
 			inPackage("protocol/core", "TestFollower/IsNotRaised"), "members vote for it",
 		},
 		{
+			"order: voters do not check a repeat behind a lift",
+			"internal/protocol/clientcore/lift.go", "case l.second && l.guessed:", "case false:",
+			client("ARepeatLetsNoGuess"), "read .*, want",
+		},
+		{
 			"order: a member copies a guess without its lift",
 			"internal/protocol/repair/evidence.go", " || !w.to.Lift.Covers(a.Lift)", "",
 			inPackage("protocol/core", "TestLift/CannotBeLeftOut"), "without its lift",

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -210,4 +211,49 @@ func TestASequelsReaderTakesNoBareGuess(t *testing.T) {
 	drain := reader.life.peruse(true, 1, 0)
 	c.Await("the drain", Deadline, func() bool { return drain.over })
 	c.must(!c.failed() && !slices.ContainsFunc(c.people.notes, reader.life.lacks), "%v", c.Result().Violation)
+}
+
+// repeat has a device sign another client's note again, as client.Original.Repeat does.
+func (l *life) repeat(signed clientcore.Signed) {
+	signed.Message.SetRank(l.w.Network, l.secret, mail.Unranked)
+	o := l.open(l.machine.RestoreSigned(&l.identity, []clientcore.Signed{signed}, true))
+	o.queue, o.restored = []*note{l.w.people.noteIn(&signed.Message)}, true
+	l.queueTurn()
+}
+
+// A client wakes from before its lift, and guesses. A liar has that guess when a third client repeats the note.
+func TestARepeatBehindALift(t *testing.T) {
+	t.Parallel()
+	for name, read := range map[string]bool{"FollowsUnreadMail": false, "GoesIfAllIsRead": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 0, 5, "0", "1")
+			devices, reader := c.clocks(0, time.Minute, 0)
+			slow, fast, third := devices[0], devices[1].life, devices[2].life
+			c.understate()
+			fast.write(reader.person, 100)
+			c.awaitReceipts()
+			slow.life.write(reader.person, 100)
+			c.Run(2 * time.Millisecond)
+			slow.life.sync(len(slow.life.unsynced))
+			snapshot := slow.dir.clone()
+			c.awaitReceipts()
+			fast.write(reader.person, 100)
+			c.awaitReceipts()
+			if read {
+				reader.life.peruse(false, 1, 0)
+				c.Run(time.Second)
+			}
+			slow.restart("woken from a snapshot", snapshot, true)
+			slow.life.write(reader.person, 100)
+			c.Run(500 * time.Millisecond)
+			pending := slow.life.streams[reader.address].core.Pending()
+			c.must(len(pending) == 1 && mail.IsGuess(pending[0].Message.Rank), "it has no guess waiting")
+			third.repeat(pending[0])
+			if c.Run(10 * time.Second); read {
+				c.awaitReceipts()
+			}
+			c.settle()
+		})
+	}
 }

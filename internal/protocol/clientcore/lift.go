@@ -64,7 +64,7 @@ func (l *lift) inOrder(rank uint64) bool {
 // follow begins the two steps.
 //
 // A second lift is never made. A guess that a copy's lift has left out goes again as it is, and waits until its
-// recipient has read the sender's other mail. A repeat is sent after that lift, and so needs only a rank of its own.
+// recipient has read the sender's other mail. A repeat takes a rank of its own (newRanks).
 func (l *lift) follow() {
 	if l.second && l.guessing != repeating {
 		l.guessing = leftOut
@@ -171,10 +171,7 @@ func (l *lift) takeAnswer(from *member, request *call.Receipt, answer call.Deliv
 // The first is saved last, since no later lift could make up for a guess that this one has left out.
 func (l *lift) sign(above uint64) {
 	l.leaveToVoters()
-	lift, raised := mail.LiftAbove(above)
-	if l.second {
-		lift-- // which is odd
-	}
+	lift, raised := l.newRanks(above)
 	for i := len(l.queue) - 1; i >= 0; i-- {
 		switch message := &l.queue[i].Message; {
 		case l.inOrder(message.Rank):
@@ -189,10 +186,27 @@ func (l *lift) sign(above uint64) {
 	if l.guessing == repeating {
 		l.checked = max(l.checked, l.covered)
 	}
-	if above > 0 {
+	if mail.IsRaised(lift) {
+		l.guessing = leftOut
+	} else if above > 0 {
 		l.guessing = hasLifted
 	}
 	l.end()
+}
+
+// newRanks returns the ranks of the first of the queue, and of the guesses that are raised behind it.
+//
+// A repeat behind a lift takes an odd rank, unless a liar could serve its signer's guess in place of that. It is then
+// raised above the stream's lift, so that voters pass it only once the recipient has read the sender's other mail.
+func (l *lift) newRanks(above uint64) (first, raised uint64) {
+	first, raised = mail.LiftAbove(above)
+	switch {
+	case l.second && l.guessed:
+		first = raised
+	case l.second:
+		first--
+	}
+	return first, raised
 }
 
 // end lets the stream go on.
