@@ -54,3 +54,20 @@ These were other machines, and the first row suggests that they were a sixth slo
 ## 100 machines, with fewer wide questions
 
 **Question.** Standbys now keep their wide questions from a destination that is only slow. Does that end the searches that fed themselves? Only 100 uneven real machines have shown them.
+
+**Answer. It has no verdict,** since we fetched the summaries before two hosts had finished their checks. So it does not show that the mail was safe. At d8e5a378, with seed 7, all 389,016 messages had receipts in time. [The report](the-climb-100-unjudged-report.txt) has every stretch.
+
+| | The failed run | This one |
+|---|---|---|
+| Quiet: CPU for a message (ms); the median machine is busy for | 37; 44% | 35; 48% |
+| Quiet: p50, p99 (ms) | 684, 998 | 691, 998 |
+| Frames a second in the 10 s after the heal | 87,000 | 58,000 |
+| Ends of handshakes a second, then | 9,800 | 3,100 |
+| After the heal, until half of the machines had all receipts; until the last (s) | 20; 35 | 4.7; 18 |
+| Largest node (MiB) | 104 | 86 |
+
+The searches did not feed themselves. But **that change was taken out again,** since [it breaks P4](healing-by-destination.md#a-slow-destination-after-the-healing). The builds also differ in releases, in wide questions behind a cut, and in handovers.
+
+## 100 machines, without that change
+
+**Question.** Were those other changes enough? If not, a sound form of the confirmation must come before any larger run. The same build then runs on 25 machines, for the growth between the two.
