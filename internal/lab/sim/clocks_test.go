@@ -213,18 +213,31 @@ func TestASequelsReaderTakesNoBareGuess(t *testing.T) {
 	c.must(!c.failed() && !slices.ContainsFunc(c.people.notes, reader.life.lacks), "%v", c.Result().Violation)
 }
 
-// repeat has a device sign another client's note again, as client.Original.Repeat does.
-func (l *life) repeat(signed clientcore.Signed) {
-	signed.Message.SetRank(l.w.Network, l.secret, mail.Unranked)
-	o := l.open(l.machine.RestoreSigned(&l.identity, []clientcore.Signed{signed}, true))
-	o.queue, o.restored = []*note{l.w.people.noteIn(&signed.Message)}, true
+// repeat has a device sign another client's notes again, as client.Original does with a letter's parts.
+func (l *life) repeat(parts []clientcore.Signed) {
+	var notes []*note
+	for i := range parts {
+		rank := mail.RankAt(time.Time{}) | 1
+		if i == 0 {
+			rank = mail.Unranked
+		}
+		parts[i].Message.SetRank(l.w.Network, l.secret, rank)
+		notes = append(notes, l.w.people.noteIn(&parts[i].Message))
+	}
+	o := l.open(l.machine.RestoreSigned(&l.identity, parts, true))
+	o.queue, o.restored = notes, true
 	l.queueTurn()
 }
 
-// A client wakes from before its lift, and guesses. A liar has that guess when a third client repeats the note.
+// A client wakes from before its lift, and guesses. A liar has that guess when a third client repeats the letter.
 func TestARepeatBehindALift(t *testing.T) {
 	t.Parallel()
-	for name, read := range map[string]bool{"FollowsUnreadMail": false, "GoesIfAllIsRead": true} {
+	for name, letter := range map[string]struct {
+		parts   int
+		allRead bool
+	}{
+		"FollowsUnreadMail": {1, false}, "FollowsUnreadMailInParts": {3, false}, "GoesIfAllIsRead": {1, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCrowd(t, 0, 5, "0", "1")
@@ -240,17 +253,19 @@ func TestARepeatBehindALift(t *testing.T) {
 			c.awaitReceipts()
 			fast.write(reader.person, 100)
 			c.awaitReceipts()
-			if read {
+			if letter.allRead {
 				reader.life.peruse(false, 1, 0)
 				c.Run(time.Second)
 			}
 			slow.restart("woken from a snapshot", snapshot, true)
-			slow.life.write(reader.person, 100)
+			for range letter.parts {
+				slow.life.write(reader.person, 100)
+			}
 			c.Run(500 * time.Millisecond)
-			pending := slow.life.streams[reader.address].core.Pending()
-			c.must(len(pending) == 1 && mail.IsGuess(pending[0].Message.Rank), "it has no guess waiting")
-			third.repeat(pending[0])
-			if c.Run(10 * time.Second); read {
+			pending := slices.Clone(slow.life.streams[reader.address].core.Pending())
+			c.must(len(pending) == letter.parts && mail.IsGuess(pending[0].Message.Rank), "it has no guess waiting")
+			third.repeat(pending)
+			if c.Run(10 * time.Second); letter.allRead {
 				c.awaitReceipts()
 			}
 			c.settle()
