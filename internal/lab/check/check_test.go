@@ -28,6 +28,8 @@ type run struct {
 	positions  []mail.Position
 	serving    []chain.Ref
 	key, other chain.Trusted // the recipient's section, and its sibling
+	lift       mail.Lift     // of the next receipt
+	gap        mail.Gap      // likewise
 }
 
 func cleanRun() *run {
@@ -70,6 +72,7 @@ func cleanRun() *run {
 // receipt attests the last message, in a batch, and connects message i to it.
 func (r *run) receipt(i int, box mail.Box, key chain.Trusted, signers int) *mail.Receipt {
 	claims := []mail.Claim{{}, {Box: box, Stream: r.stream, Position: r.positions[2], Full: i == 1}, {Full: true}}
+	claims[1].Lift, claims[1].Gap = r.lift, r.gap
 	digest, paths := mail.Batch(r.b.Network, key.Ref.ID, claims)
 	receipt := &mail.Receipt{
 		Message:     r.positions[i],
@@ -159,6 +162,25 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			}
 			r.auditAgrees(t, c.want)
 		})
+	}
+}
+
+func TestAReceiptsLiftAndGapAreSigned(t *testing.T) {
+	r := cleanRun()
+	rank, _ := mail.LiftAbove(7)
+	lifted := mail.Message{Stream: r.stream, Payload: []byte{0}, Rank: rank}
+	position := lifted.Sign(r.b.Network, quorum.NewSecret([32]byte{1}))
+	r.lift, r.gap = lifted.Lift(position), mail.Gap{First: 1, Last: 2}
+	for i := range 2 {
+		r.Sent[i].Receipt = r.receipt(i, mail.Inbox, r.key, 5)
+	}
+	if v := r.Check(); len(v.Counts) > 0 {
+		t.Fatalf("true receipts with a lift and a gap: %v", v.Examples)
+	}
+	r.Sent[0].Receipt.Attestation.Lift.Rank += 1024
+	r.Sent[1].Receipt.Attestation.Gap = mail.Gap{}
+	if v := r.Check(); v.Counts[check.Forged] != 2 {
+		t.Errorf("a raised lift and a hidden gap: %v", v.Examples)
 	}
 }
 

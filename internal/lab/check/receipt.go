@@ -78,14 +78,7 @@ func (r *Record) checkReceipt(keys ledger, s *Sent, position mail.Position) erro
 	case !s.Delivered.Before(k.birth.Add(r.Params.Lifetime)) || k.birth.After(s.Delivered.Add(r.Params.Skew)):
 		return errors.New("its key was not live")
 	}
-	full, crowded := 0, 0
-	if a.Full {
-		full = 1
-	}
-	if a.Crowded {
-		crowded = 1
-	}
-	root := r.start("claim").uint(uint64(a.Box)).stream(a.Stream).position(a.Position).count(full).count(crowded).sum()
+	root := r.start("claim").inboxClaim(&a.Claim).sum()
 	for _, branch := range a.Path {
 		if branch.Left {
 			root = r.start("branch").raw(branch.Hash).raw(root).sum()
