@@ -51,3 +51,28 @@ The changes to keys, the healing, handovers and guesses were only read, the last
 | [LM3](bugs/LM3.md), an unwanted device | A rule cannot be taken back, but it can be followed. A refused reader can have a retraction accepted behind it, before it reports the refusal. | Not built. It needs a new kind of rule, and a reader that is killed before then is still listed. The limit only keeps mail. |
 | [KN7](bugs/KN7.md), an addition that a restore undoes | A reader that has seen the longer list can tell that from a removal: the rule's stream has head 0, and no acknowledgement. It could add the device again before it acknowledges. | Not built. It leaves a device that is still joining, of which no running program knows. It would also bring back a removed device whose stream has been forgotten. `sim --users --seed 900299` still failed at 569e9def, and its check was left as it is. |
 | [LM5](bugs/LM5.md), a sender's count | The sender could sign a running total into each stream. | That fails for a sender with no state, or one that never writes again. The argument from n bits stands. |
+
+## After the last fixes
+
+| Run | Commit | Outcome |
+|---|---|---|
+| `make outsider` | 4a784216 | All eight runs passed. The longest wait, in `sections`, was 26.3 s. |
+| `make outsider` | 5cce6890 | Seven passed. **`sections` failed:** 3 of 2,791 receipts took 30.1 to 30.8 s, in a merge with kills and power cuts (seed 294524). The cores were 94% busy, and a sweep shared them. Nothing was lost. It was not traced, and not run again. |
+| The sweep | 07072b29 | Nine new seeds passed, six with `-clocks`. Seed 1 failed in four of seven runs, [by its driver](sweep.md#what-it-found). |
+| The sweep | 5cce6890 | Seed 1 passed six times, and two new seeds with `-clocks` passed. |
+| `make record`: TypeScript; files, batches, leases and stamps | 5338a501 | Both passed. |
+
+What [the promises](../docs/promises.md) and the guide say was covered thus:
+
+| Promise | Evidence | Outcome |
+|---|---|---|
+| No forgeries; no silent forks; only new links, for clients | `outsider` | Held |
+| Recorded, exactly once and in order; complete drains; never dropped | All three | Held |
+| Within 30 s of a healing | All three | **Missed once,** above |
+| A node with an old or empty disk catches up first | `outsider` | Held |
+| A saved message outlasts a crash, and a failed one never leaves; order between devices; mail for each listed device; flushed mail does not come again | The sweep | Held |
+| One key makes one message; whole files; a batch's order; one worker for a lease; stamped receipts | The sweep, `record` | Held |
+| A group's order, the dead list, and the records of sent messages | The sweep | Held |
+
+Not run on these commits: the rest of `make record`, `make everyday`, `make audit`, `make full-disks` and `make mutants`. So reports of rollbacks, `leave`, salvage, rescues, sending without anchors, overload and stale sections have no such check after the last fixes.
+`outsider` and the sweep ran before the fix of GU8 and 48242fe2. The change to the sweep's driver in 5cce6890 has had no second reader.
