@@ -82,7 +82,7 @@ The poll stays for a message that is submitted while an earlier one awaits its r
 
 ## On real processes
 
-400 nodes on 32 cores ran `speed/measure.py steady duration_s=50`, with two joins, a leave and a crash, and a new seed each time. Old and new ran by turns, and every run passed.
+400 nodes on 32 cores ran `speed/measure.py steady duration_s=50`, with a join, a leave and a crash, and a new seed each time. Old and new ran by turns, and every run passed.
 
 | Build | p50 (ms) | p99 (ms) | CPU for a message (ms) |
 |---|---|---|---|

@@ -75,4 +75,11 @@ What [the promises](../docs/promises.md) and the guide say was covered thus:
 | A group's order, the dead list, and the records of sent messages | The sweep | Held |
 
 Not run on these commits: the rest of `make record`, `make everyday`, `make audit`, `make full-disks` and `make mutants`. So reports of rollbacks, `leave`, salvage, rescues, sending without anchors, overload and stale sections have no such check after the last fixes.
-`outsider` and the sweep ran before the fix of GU8 and 48242fe2. The change to the sweep's driver in 5cce6890 has had no second reader.
+`outsider` and the sweep ran before the fix of GU8 and 48242fe2. The change to the sweep's driver in 5cce6890 has since had a second reader.
+
+## Leads that were not followed
+
+- In `sim --jobs --seed 2122` at f80a88cd, a reader that follows its mailbox had four of five answers, and waited for about a minute on two nodes that had lost power. Real connections are pinged, which the simulator leaves out.
+- TypeScript's `close` hung once for 30 s in the sweep. 18 replays did not repeat that.
+- Nobody else has reviewed the tests that were replaced for [followers' guesses](followers.md) and [GU8](bugs/GU8.md), or the lab's spelling of a receipt's lift.
+- `tools/outsider` does not know of lifts, so it would refuse a true receipt that has one.

@@ -25,3 +25,17 @@ With intervals a busy section settles at about 4.7 open rounds, and they no long
 
 The same runs on real processes compared [the patch for huge pages](waking.md#huge-pages), by turns. Without it a message took 54, 32 and 37 ms of CPU, and with it 37, 34 and 40. No gain shows in that noise, so it stays a patch.
 In the run of 54 ms the hypervisor withheld over half of the cores, and p99 was 1.3 s.
+
+## With the other changes of that day
+
+400 real processes ran `steady.json` for 50 s, with one join, one leave and one crash. Each pair ran by turns with new seeds, on a busy host, and every run passed.
+
+| Build | p50 (ms) | p99 (ms) | CPU for a message (ms) |
+|---|---|---|---|
+| c2308029 | 478, 478, 492 | 794, 794, 921 | 40.6, 38.4, 41.3 |
+| 399a55bc: spacing, and [followers' guesses](followers.md) | 483, 473, 483 | 719, 704, 711 | 40.9, 38.0, 41.1 |
+| 252d2197 | 664, 711, 638 | 2,104, 1,982, 1,593 | 53.5, 53.9, 52.8 |
+| 5338a501: also [a shorter pause](the-pause.md) | 478, 492, 483 | 601, 748, 577 | 39.8, 42.7, 42.0 |
+
+Counts of churn round up, so the earlier runs that asked for two joins an hour had one too.
+In `speed-hot.json` the p99 of 252d2197 was 9.7, 9.6 and 3.8 s, and that of 5fe0b5c7 6.0, 2.7 and 3.5 s. The worst 10 s follow its step to ten times the load, and the last 10 s had 3.4, 1.4 and 2.2 s.

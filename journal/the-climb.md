@@ -71,3 +71,8 @@ The searches did not feed themselves. But **that change was taken out again,** s
 ## 100 machines, without that change
 
 **Question.** Were those other changes enough? If not, a sound form of the confirmation must come before any larger run. The same build then runs on 25 machines, for the growth between the two.
+
+**Answer. It passed,** with the nodes of 5338a501 and seed 7. All 389,016 messages had receipts in time, and were read once and in order. [The report](the-climb-100-report.txt) has every stretch, and [the table](where-the-time-goes.md#on-100-machines) where the time went.
+
+The 10 s after the heal had 72,000 frames a second, of which 14,000 were routed questions and answers, and the next 10 s were calm. The last receipt came 17 s after the heal.
+The machines were 51% busy when quiet, more than in the run that failed. But that failure needed a destination that was 5 s behind, and its cause is still there. One run does not show that it is gone.

@@ -60,3 +60,33 @@ They ran the stand-in's first 100 s, with its steady churn and no faults, at see
 | 5a05274a | 613, 601, 613 | 978, 810, 903 | 31.3, 28.6, 30.2 | 41, 41, 41 | 0.6, 0.6, 1.0 |
 
 So the build is faster than the release, by a third. It is still slower than the 492 to 517 ms of [builds before the release](stand-in-25.md), which ran on other machines. Its longest wait was worse in the first pair, at 5.6 s against 4.3.
+
+## On 100 machines
+
+**This is 100 machines of two cores, with 5,000 nodes and 1,250 messages a second: a 40th of the target.** It is [one run](the-climb.md) of the stand-in with the nodes of 5338a501, which passed. The limit is counted as above, for 2,500 followed messages of the quiet stretch.
+
+| Phase | Typical (ms) | Its limit | Slowest 1% (ms) | Its limit |
+|---|---|---|---|---|
+| Sign | 15 | 5 | 104 | 5 |
+| Forward | 47 | 40 | 100 | 75 |
+| Admit | 127 | 0 | 348 | 0 |
+| Certify | 163 | 150 | 253 | 150 |
+| Fetch | 7 | 5 | 45 | 5 |
+| Record | 274 | 150 | 538 | 150 |
+| Release | 61 | 50 | 163 | 85 |
+| **Receipt** | **711** | **331** | **1,028** | **470** |
+
+| Share of the wait | Network | Sending | Computing | Wait for a CPU | Disk | Batch | Client | Keys | Handover | Retry |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Quiet, fastest 90% | 51% | 5% | 1% | 4% | 2% | **32%** | 2% | 3% | 0% | 0% |
+| Quiet, slowest 1% | 32% | 6% | 1% | 7% | 2% | **29%** | 7% | 6% | 11% | 0% |
+| Partition, slowest 1% | 2% | 7% | 0% | 3% | 0% | 6% | **38%** | 10% | 0% | **33%** |
+
+| Stretch | p50 (ms) | p99 (ms) | Half of the machines had all receipts, after its end (s) | 90% | The last | Why the last tenth were last |
+|---|---|---|---|---|---|---|
+| Quiet | 704 | 1,049 | 0.8 | 0.9 | 1.3 | Seven waited for others, two were slow, one had more work |
+| Partition, from the heal | 818 | 18,234 | 6.9 | 8.2 | 16.8 | Four were slow, four waited for others, two had the fault |
+
+p99 was 1.2 s in the waves of churn, and 1.7 s in the loss. When quiet the cores were 49% idle. The nodes took 22%, the hypervisor 12%, and the tunnels and the rest of the system 15%.
+
+**Batches now set the quiet p99, by rule.** The median machine was 51% busy, and from 45% on a receipt may take longer than 680 ms. The hypervisor's share counts as busy. So the aim of 800 ms needs fewer packets for a round, or a rule that leaves that share out. Neither has been tried.
