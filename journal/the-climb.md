@@ -76,3 +76,5 @@ The searches did not feed themselves. But **that change was taken out again,** s
 
 The 10 s after the heal had 72,000 frames a second, of which 14,000 were routed questions and answers, and the next 10 s were calm. The last receipt came 17 s after the heal.
 The machines were 51% busy when quiet, more than in the run that failed. But that failure needed a destination that was 5 s behind, and its cause is still there. One run does not show that it is gone.
+
+**A fault of the checker, found afterwards.** It left a claim's lift and gap out of what is signed, so it called a true receipt with either forged. `TestFullMachines/ForgersAndJoins` met one such receipt, which verifies now. The 62 on 500 machines came before there were lifts.
