@@ -77,4 +77,15 @@ The searches did not feed themselves. But **that change was taken out again,** s
 The 10 s after the heal had 72,000 frames a second, of which 14,000 were routed questions and answers, and the next 10 s were calm. The last receipt came 17 s after the heal.
 The machines were 51% busy when quiet, more than in the run that failed. But that failure needed a destination that was 5 s behind, and its cause is still there. One run does not show that it is gone.
 
+The same nodes then passed on 25 machines, with all 97,277 messages: [the report](the-climb-25-report.txt).
+
+| | 25 machines | 100 machines | Aim |
+|---|---|---|---|
+| Quiet: p50, p99 (ms) | 651, 1,070 | 704, 1,049 | p99 of 800 |
+| Quiet: the median machine is busy for | 39% | 51% | 35% |
+| Quiet: CPU (ms) and kB for a message | 30, 160 | 35, 169 | A third more, at most |
+| p99 in the waves, and in the loss (s) | 1.7, 1.3 | 1.2, 1.7 | |
+| The last receipt after the heal (s) | 3.9 | 16.8 | 30 |
+| Largest node (MiB) | 68 | 90 | 80 |
+
 **A fault of the checker, found afterwards.** It left a claim's lift and gap out of what is signed, so it called a true receipt with either forged. `TestFullMachines/ForgersAndJoins` met one such receipt, which verifies now. The 62 on 500 machines came before there were lifts.
