@@ -36,6 +36,9 @@ In the run of 54 ms the hypervisor withheld over half of the cores, and p99 was 
 | 399a55bc: spacing, and [followers' guesses](followers.md) | 483, 473, 483 | 719, 704, 711 | 40.9, 38.0, 41.1 |
 | 252d2197 | 664, 711, 638 | 2,104, 1,982, 1,593 | 53.5, 53.9, 52.8 |
 | 5338a501: also [a shorter pause](the-pause.md) | 478, 492, 483 | 601, 748, 577 | 39.8, 42.7, 42.0 |
+| 252d2197, for 120 s | 726, 650, 657 | 1,428, 968, 1,070 | 57.4, 49.8, 51.3 |
+| 1bdee560, for 120 s | 483, 473, 555 | 572, 512, 859 | 40.2, 38.1, 42.4 |
 
+The host withheld about five cores in the run of 1,428 ms, and in that of 859 ms.
 Counts of churn round up, so the earlier runs that asked for two joins an hour had one too.
 In `speed-hot.json` the p99 of 252d2197 was 9.7, 9.6 and 3.8 s, and that of 5fe0b5c7 6.0, 2.7 and 3.5 s. The worst 10 s follow its step to ten times the load, and the last 10 s had 3.4, 1.4 and 2.2 s.
