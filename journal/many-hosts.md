@@ -154,3 +154,19 @@ Both workloads were then run on one machine, with [the fix of the scouts' wait](
 | `stand-in.json`, scaled to six machines, with `machines` then set to 25 | 25 | 300 | Passed on five cores. All 23,430 had receipts, the slowest after 27 s, and were read once and in order. |
 
 That is a quarter of 25 machines' worth. Neither a forgery nor [the receipt that never came](stand-in-25.md) showed, and neither old run can be judged again.
+
+## A rehearsal of one host of 1,000
+
+One host ran its whole timetable on two cores, with no peers. It seeded in 23 s, with 38 s of CPU and 650 MiB, and no step took over a quarter of that. It carried out each fault within 0.4 s, and examined its disks in 3 s.
+One mailbox of 11,350 letters took 31 s to read, from 30 nodes on two cores. Merging 1,000 made-up summaries took 15 s and 1.4 GB.
+
+Reading the code for what grows showed four faults that a host without peers cannot meet.
+
+| Fault | At 1,000 hosts | Now |
+|---|---|---|
+| A stale node or a newcomer holds its table's keys, which are one link old. To enter that one link, the runner signed the section's whole history. | 12 s of CPU for 143 sections, so about 130 s (calculated). It may be why two hosts of [100](the-climb.md#100-machines-with-fewer-wide-questions) were slow to finish. | It signs the one link: under 0.1 s for the 143, with the check. |
+| A summary named every key that its host had traced, beside every link, and its test left the keys out. | 16 bytes a link. Beyond some 2,500 links the host would have failed the run for lack of room (calculated). | A host names only the keys in which its nodes sit, and a link takes under 7 bytes. 4,200 fit in 54 KB. |
+| Some one host had to hold the whole chain to a receipt's key. | After leaps and cascading merges none need. | Hosts name the parents that they could not trace, and the merge joins the pieces. |
+| The nodes' stages were read once. In a handover all members of a section may be catching up, which counted as an address that nobody serves. | About four handovers begin each second then (calculated). | Such nodes are asked again for 3 s. A lone host always waited for 30. |
+
+The summaries that are saved during the run now name only 12 kinds of work. Packing a whole one, again and again until it fitted, would have held up the clients every 10 s.

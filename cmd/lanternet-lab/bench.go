@@ -222,8 +222,11 @@ func hostCommand() *cobra.Command {
 			flags.Save = func(file []byte) error {
 				return errors.Join(os.WriteFile(summaryFile+".new", file, 0o644), os.Rename(summaryFile+".new", summaryFile))
 			}
-			_, err = flags.run(cmd, args[0])
-			return err
+			if _, err = flags.run(cmd, args[0]); err != nil {
+				return fmt.Errorf("host %d has NOT finished: %w", share.Index, err)
+			}
+			cmd.PrintErrf("host %d has finished, and its summary is in %s\n", share.Index, summaryFile)
+			return nil
 		},
 	}
 	flags.register(cmd)
@@ -260,6 +263,7 @@ func parseOutages(spans []string) ([]workload.Outage, error) {
 
 func mergeCommand() *cobra.Command {
 	var asJSON bool
+	var combinedFile string
 	cmd := &cobra.Command{
 		Use:   "merge SUMMARY...",
 		Short: "Merge the hosts' summaries into one report; a missing one fails it",
@@ -267,13 +271,9 @@ func mergeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			var summaries []*report.Summary
 			for _, path := range paths {
-				file, err := os.ReadFile(path)
-				var summary *report.Summary
-				if err == nil {
-					summary, err = report.ReadSummary(bytes.NewReader(file))
-				}
+				summary, err := readSummary(path)
 				if err != nil { // the report will say whose is missing
-					cmd.PrintErrf("%s: %v\n", path, err)
+					cmd.PrintErrln(err)
 					continue
 				}
 				summaries = append(summaries, summary)
@@ -281,12 +281,31 @@ func mergeCommand() *cobra.Command {
 			if len(summaries) == 0 {
 				return errors.New("no summary could be read")
 			}
-			return printReport(cmd, asJSON, summaries...)
+			combined := report.Combine(summaries)
+			if combinedFile != "" {
+				if err := os.WriteFile(combinedFile, combined.File(), 0o644); err != nil {
+					return err
+				}
+			}
+			return printReport(cmd, asJSON, combined)
 		},
 	}
 	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	cmd.Flags().StringVar(&combinedFile, "summary", "", "write one summary of all hosts to this `file`, for merge and forecast")
 	return cmd
+}
+
+func readSummary(path string) (*report.Summary, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := report.ReadSummary(bytes.NewReader(file))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a summary: %w", path, err)
+	}
+	return summary, nil
 }
 
 func scaleCommand() *cobra.Command {

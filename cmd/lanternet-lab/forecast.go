@@ -24,7 +24,8 @@ const mostForecastNodes = 2_000_000
 const forecastHelp = `Fit a model to real runs of a workload, and predict its quiet stretch on
 another number of machines: as young as the first run was, and once settled.
 
-Each run is given as MACHINES=REPORT, with a report that merge --json wrote.`
+Each run is given as MACHINES=REPORT, with what merge --json printed, or a .gz
+file that merge --summary wrote.`
 
 func forecastCommand() *cobra.Command {
 	var machines int
@@ -94,19 +95,35 @@ func readRuns(w *workload.Workload, args []string) ([]*forecast.Run, error) {
 }
 
 func readRun(w *workload.Workload, path string) (*forecast.Run, error) {
-	file, err := os.ReadFile(path)
+	r, err := readReport(path)
 	if err != nil {
 		return nil, err
 	}
-	var r report.Report
-	if err := json.Unmarshal(file, &r); err != nil {
-		return nil, fmt.Errorf("%s is not a report that merge --json wrote: %w", path, err)
-	}
-	run, err := forecast.Observe(w, &r)
+	run, err := forecast.Observe(w, r)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return run, nil
+}
+
+// readReport reads what merge has written, with --json or with --summary.
+func readReport(path string) (*report.Report, error) {
+	if strings.HasSuffix(path, ".gz") {
+		summary, err := readSummary(path)
+		if err != nil {
+			return nil, err
+		}
+		return report.Merge([]*report.Summary{summary}), nil
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(report.Report)
+	if err := json.Unmarshal(file, r); err != nil {
+		return nil, fmt.Errorf("%s is not a report that merge --json wrote: %w", path, err)
+	}
+	return r, nil
 }
 
 func printForecast(out io.Writer, m *forecast.Model, w *workload.Workload, age time.Duration, run *forecast.Run) error {

@@ -94,6 +94,17 @@ type Section struct {
 // only when this is first called.
 func (s *Section) Steps() []chain.Step { return s.steps() }
 
+// Step returns the step of Steps that follows the section's key of some generation, and signs no other of its history.
+func (g *Genesis) Step(s *Section, generation uint64) chain.Step {
+	if generation == s.previous.Generation {
+		return chain.Step{Parent: *s.previous.Key, Link: s.lastLink()}
+	}
+	if generation < s.former.Generation {
+		return s.branch.steps()[generation]
+	}
+	return g.sign(g.history(s)[generation-s.former.Generation:][:1])[0]
+}
+
 // Former returns the section's key as it was before the history.
 func (s *Section) Former() *chain.Key { return s.branch.key }
 

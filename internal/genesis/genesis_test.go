@@ -65,7 +65,10 @@ func TestEverySectionHasAValidChain(t *testing.T) {
 // walk follows a section's chain from the first key, checking every step.
 func walk(t *testing.T, g *genesis.Genesis, s *genesis.Section) *chain.Key {
 	n, key := g.Network, g.Network.Genesis()
-	for _, step := range s.Steps() {
+	for generation, step := range s.Steps() {
+		if one := g.Step(s, uint64(generation)); one.Link.Digest(n) != step.Link.Digest(n) || one.Parent.ID(n) != key.ID(n) {
+			t.Fatalf("the step from %v is another when it is made alone", key.Ref(n))
+		}
 		children, err := step.Link.Apply(n, key)
 		if err == nil {
 			err = n.Verify(key.Roster, step.Link.Digest(n), &step.Link.Certificate)

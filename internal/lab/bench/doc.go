@@ -24,7 +24,7 @@
 //
 // Hosts keep to a timetable, in which the end is the last send or fault.
 //
-//	launch                  Seeding. One host of the stand-in's 1,000 takes 40 to 80 s of CPU, and 550 MiB.
+//	launch                  Seeding. One host of the stand-in's 1,000 takes 40 to 80 s of CPU, and 650 MiB.
 //	warm-up before time 0   Nodes start, over a sixth of the warm-up. Applications connect in its last third.
 //	5 s after the end       Mailboxes are read, with no emulated delay, and again after the last deadline.
 //	closing after the end   Unread mail fails the run. Each host lifts its faults, and reads what it lacks.
@@ -36,7 +36,7 @@
 // Identities are dealt in the order of their addresses. Those of one host and site that no split can part share
 // their trusted keys. Each signs and verifies for itself, but they fetch less proof than separate clients would.
 //
-// A client may take a key without its chain. Some host must then trace that key: see check.Chains.
+// A client may take a key without its chain. The hosts must then trace that key between them: see check.Chains.
 //
 // To cause faults from outside, announce them with --outage 60s-90s, and keep the applications on the first
 // --load-hosts hosts. Any other host may lose power, and be started again with the same command. A node that is

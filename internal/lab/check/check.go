@@ -37,6 +37,8 @@ type Record struct {
 	Mailboxes []Mailbox
 	// ClientKeys are the keys under which clients took receipts. They prove nothing: see Chains.
 	ClientKeys []chain.Key `json:"-"`
+	// Examined are the nodes from which the Steps come, if the record is one host's of many.
+	Examined []quorum.PublicKey `json:"-"`
 	// Signed, if set, takes the place of Ed25519.
 	Signed Signed `json:"-"`
 
@@ -181,7 +183,7 @@ func (v *Violations) add(kind Kind, count int, examples ...string) {
 
 // Check returns every way in which the record of a whole run breaks the promises.
 func (r *Record) Check() Violations {
-	v, gaps, chains := r.CheckShare()
+	v, gaps, chains, _ := r.check()
 	v.Merge(chains.Judge())
 	sent := map[int]*Sent{}
 	for i := range r.Sent {
@@ -197,15 +199,20 @@ func (r *Record) Check() Violations {
 }
 
 // CheckShare is Check for one host of several. It leaves the gaps and the chains to be judged with those of the others.
-func (r *Record) CheckShare() (v Violations, gaps Gaps, chains Chains) {
-	keys := r.ledger(&v)
+func (r *Record) CheckShare() (Violations, Gaps, Chains) {
+	v, gaps, chains, keys := r.check()
+	chains.Made = r.made(keys)
+	return v, gaps, chains
+}
+
+func (r *Record) check() (v Violations, gaps Gaps, chains Chains, keys ledger) {
+	keys = r.ledger(&v)
 	for _, head := range r.Heads {
 		if keys[head.ID] == nil {
 			v.Add(Forged, "a node trusts key %v, to which no accepted chain leads", head)
 		}
 	}
 	chains = r.checkReceipts(keys, &v)
-	chains.Traced = r.traced(keys)
 	for _, s := range r.Sent {
 		if s.Receipt == nil && s.Accepted.IsZero() {
 			gaps.Unaccepted = append(gaps.Unaccepted, s.Serial)
@@ -218,7 +225,7 @@ func (r *Record) CheckShare() (v Violations, gaps Gaps, chains Chains) {
 	for i := range r.Mailboxes {
 		r.Mailboxes[i].check(&v, &gaps)
 	}
-	return v, gaps, chains
+	return v, gaps, chains, keys
 }
 
 func (s Sent) String() string {

@@ -165,8 +165,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	}
 }
 
-func TestAReceiptsLiftAndGapAreSigned(t *testing.T) {
-	r := cleanRun()
+// liftAndGap gives the first two receipts a lift and a gap.
+func (r *run) liftAndGap() {
 	rank, _ := mail.LiftAbove(7)
 	lifted := mail.Message{Stream: r.stream, Payload: []byte{0}, Rank: rank}
 	position := lifted.Sign(r.b.Network, quorum.NewSecret([32]byte{1}))
@@ -174,6 +174,11 @@ func TestAReceiptsLiftAndGapAreSigned(t *testing.T) {
 	for i := range 2 {
 		r.Sent[i].Receipt = r.receipt(i, mail.Inbox, r.key, 5)
 	}
+}
+
+func TestAReceiptsLiftAndGapAreSigned(t *testing.T) {
+	r := cleanRun()
+	r.liftAndGap()
 	if v := r.Check(); len(v.Counts) > 0 {
 		t.Fatalf("true receipts with a lift and a gap: %v", v.Examples)
 	}

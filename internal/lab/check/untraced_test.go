@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/report"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // verdict checks each host's share, passes it through a written summary, and counts the merged report's violations.
@@ -25,6 +26,11 @@ func verdict(t *testing.T, hosts ...*check.Record) map[check.Kind]int {
 		summaries = append(summaries, read)
 	}
 	return report.Merge(summaries).ViolationCounts
+}
+
+// host returns the record of another host, whose one node holds some links.
+func (r *run) host(node quorum.PublicKey, steps ...chain.Step) *check.Record {
+	return &check.Record{Network: r.Network, Params: r.Params, Roots: r.Roots, Steps: steps, Examined: []quorum.PublicKey{node}}
 }
 
 // The sender's host has three receipts and no links. The other host has only the links, the newest first.
@@ -58,14 +64,68 @@ func TestSomeHostMustTraceTheKeyOfEveryReceipt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sender := cleanRun()
-			other := &check.Record{Network: sender.Network, Params: sender.Params, Roots: sender.Roots}
-			other.Steps = slices.Clone(sender.Steps)
+			other := sender.host(sender.key.Roster[0], slices.Clone(sender.Steps)...)
 			sender.Steps, sender.Heads, sender.ClientKeys = nil, nil, []chain.Key{*sender.key.Key}
 			c.plant(sender, other)
 			if got := verdict(t, &sender.Record, other)[check.Forged]; got != c.want {
 				t.Errorf("%d forgeries, want %d", got, c.want)
 			}
 		})
+	}
+}
+
+// The sender has leapt to the key of its receipts, which have a lift and a gap. Its host has lost its nodes. No other
+// host has the whole chain either: each has a newcomer that holds only the links which made its own key.
+func TestTheHostsTraceAKeyBetweenThem(t *testing.T) {
+	scatter := func() (sender *run, others []*check.Record) {
+		sender = cleanRun()
+		sender.liftAndGap()
+		prover := sender.b.Prover()
+		var visit func(key chain.Trusted)
+		visit = func(key chain.Trusted) {
+			parents, _ := prover.Parents(key.Key)
+			other := sender.host(key.Roster[0])
+			for _, parent := range parents {
+				link, _ := prover.Successor(parent.Ref.ID)
+				other.Steps = append(other.Steps, chain.Step{Parent: *parent.Key, Link: *link})
+				visit(parent)
+			}
+			// Both sides of the merge descend from the same keys.
+			known := func(r *check.Record) bool { return r.Steps[0].Link.Parent == other.Steps[0].Link.Parent }
+			if len(parents) > 0 && (key.Prefix != parents[0].Prefix || !slices.ContainsFunc(others, known)) {
+				others = append(others, other)
+			}
+		}
+		visit(sender.key)
+		sender.Steps, sender.Heads, sender.ClientKeys = nil, nil, []chain.Key{*sender.key.Key}
+		return sender, others
+	}
+	sender, others := scatter()
+	if got := verdict(t, append(others, &sender.Record)...); got[check.Forged]+got[check.Rivals] != 0 || len(others) < 8 {
+		t.Fatalf("true receipts, on %d hosts: %v", len(others), got)
+	}
+	for i := range others {
+		for step := range others[i].Steps {
+			sender, others := scatter()
+			parent := others[i].Steps[step].Link.Parent
+			for _, other := range others { // the link of a split is on two hosts
+				if at := slices.IndexFunc(other.Steps, func(s chain.Step) bool { return s.Link.Parent == parent }); at >= 0 {
+					certificate := &other.Steps[at].Link.Certificate
+					certificate.Signatures = slices.Clone(certificate.Signatures)
+					certificate.Signatures[0][0]++
+				}
+			}
+			if got := verdict(t, append(others, &sender.Record)...); got[check.Forged] < len(sender.Sent) {
+				t.Errorf("with link %d of host %d forged: %v", step, i, got)
+			}
+		}
+	}
+}
+
+func TestAHostSpeaksOnlyForTheKeysOfItsOwnNodes(t *testing.T) {
+	r := cleanRun()
+	if _, _, chains := r.host(quorum.PublicKey{1}, r.Steps...).CheckShare(); len(chains.Made) > 0 {
+		t.Errorf("it names %d keys in which it has no seat", len(chains.Made))
 	}
 }
 
@@ -88,12 +148,13 @@ func TestAReceiptFromARivalBranchFailsTheRun(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sender := cleanRun()
-			other := &check.Record{Network: sender.Network, Params: sender.Params, Roots: sender.Roots, Steps: sender.Steps}
+			other := sender.host(sender.key.Roster[0], sender.Steps...)
 			branch := sender.b.Branch()
 			rival := branch.Renew(sender.old)
 			sender.Steps, sender.Heads, sender.ClientKeys = nil, nil, []chain.Key{*sender.key.Key, *rival.Key}
 			if c.accepted {
 				other.Steps = append(other.Steps, chain.Step{Parent: *sender.old.Key, Link: branch.Last()})
+				other.Examined = append(other.Examined, rival.Roster[0])
 			}
 			sender.Sent[0].Receipt = sender.receipt(0, mail.Inbox, rival, rival.Roster.Quorum())
 			if got := verdict(t, &sender.Record, other); got[c.want] != 1 || got[check.Forged]+got[check.Rivals] != 1 {

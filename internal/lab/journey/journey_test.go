@@ -124,6 +124,13 @@ func TestAJourneyGoesThroughTheLastVoter(t *testing.T) {
 	}
 }
 
+func TestTheCriticalStepsGiveTheSameJourney(t *testing.T) {
+	log := record()
+	if short := log.Critical(); len(short.Steps) >= len(log.Steps) || !reflect.DeepEqual(short.Trace(), log.Trace()) {
+		t.Errorf("%d steps of %d give %v", len(short.Steps), len(log.Steps), short.Trace())
+	}
+}
+
 func TestALostStepLeavesTheEarlierTimeUntraced(t *testing.T) {
 	log := record()
 	log.Steps = log.Steps[:len(log.Steps)-1] // the witness's

@@ -1,6 +1,9 @@
 package journey
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // Phase is a step of ARCHITECTURE.md's "One message".
 type Phase int
@@ -82,20 +85,39 @@ func (j *Journey) add(p Phase, a Activity, ticks int64) { j.Spent[p][a] += time.
 
 // Trace returns the journey of each message.
 func (l *Log) Trace() []Journey {
+	journeys, _ := l.trace()
+	return journeys
+}
+
+// Critical returns the log without the steps that are on no message's critical path. Its journeys are the same.
+func (l *Log) Critical() Log {
+	_, critical := l.trace()
+	short := Log{Messages: l.Messages}
+	for i := range l.Steps {
+		if critical[&l.Steps[i]] {
+			short.Steps = append(short.Steps, l.Steps[i])
+		}
+	}
+	return short
+}
+
+func (l *Log) trace() (_ []Journey, critical map[*Step]bool) {
 	byStream := map[int64][]*Step{}
 	for i := range l.Steps {
 		s := &l.Steps[i]
 		byStream[s.Stream] = append(byStream[s.Stream], s)
 	}
-	journeys := make([]Journey, len(l.Messages))
+	journeys, critical := make([]Journey, len(l.Messages)), map[*Step]bool{}
 	for i, m := range l.Messages {
-		journeys[i] = trace(m, byStream[m.Stream])
+		walked := map[*Step]bool{}
+		journeys[i] = trace(m, byStream[m.Stream], walked)
+		maps.Copy(critical, walked)
 	}
-	return journeys
+	return journeys, critical
 }
 
-// trace walks back from a message's receipt to its call.
-func trace(m Message, steps []*Step) Journey {
+// trace walks back from a message's receipt to its call, and notes the steps that it has walked.
+func trace(m Message, steps []*Step, walked map[*Step]bool) Journey {
 	j := Journey{Scheduled: time.Duration(m.Scheduled) * Tick, Wait: time.Duration(m.Wait) * Tick}
 	at := m.Scheduled + m.Wait
 	s := latest(steps, at, func(s *Step) bool { return s.Kind == reply && s.Number == m.Number })
@@ -105,7 +127,7 @@ func trace(m Message, steps []*Step) Journey {
 	}
 	j.add(Release, Network, s.Back)
 	j.add(Release, Client, at-s.left()-s.Back)
-	for walked := map[*Step]bool{}; ; {
+	for {
 		walked[s] = true
 		phase := phases[s.Kind][0]
 		if s.Kind == parcel && s.Cause != parcel && Activity(s.Why) != Retry {

@@ -3,11 +3,11 @@ package report
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"maps"
-	"math"
+	"math/bits"
 	"slices"
 
-	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -19,46 +19,105 @@ type Link struct {
 	Merge  bool // set on one of the two halves
 }
 
-// Parent is the first 40 bits of a key's ID, which tell apart the keys of one run.
+// Parent is the first bits of a key's ID, which tell apart the keys of one run.
 type Parent uint64
 
-// ParentOf shortens an ID.
-func ParentOf(id quorum.Hash) Parent { return Parent(binary.BigEndian.Uint64(id[:]) >> 24) }
+const parentBits = 40
 
-// LinkSet holds links by their parents. A host of a large run sees thousands,
-// so they are written in order and packed, which takes two thirds of the room of JSON.
+// ParentOf shortens an ID.
+func ParentOf(id quorum.Hash) Parent {
+	return Parent(binary.BigEndian.Uint64(id[:]) >> (64 - parentBits))
+}
+
+// LinkSet holds links by their parents. A host of a large run sees thousands, and they are most of its summary.
+// So they are written in order, in Rice codes, which takes under 7 bytes for each.
 type LinkSet map[Parent]Link
 
-// Code implements the canonical encoding.
-func (s LinkSet) Code(c *wire.Coder) {
-	parents, n := slices.Sorted(maps.Keys(s)), len(s)
-	wire.Small(c, &n, math.MaxInt32)
-	for i, at := 0, Parent(0); i < n && (!c.Reading() || c.Remaining() > 0); i++ {
-		var step uint64
-		if !c.Reading() {
-			step = uint64(parents[i] - at)
-		}
-		c.Uint(&step)
-		at += Parent(step)
-		link := s[at]
-		c.Fixed(link.Digest[:])
-		rest := link.Window<<2 | one(link.Split)<<1 | one(link.Merge)
-		if wire.Small(c, &rest, math.MaxInt32); c.Reading() {
-			s[at] = Link{link.Digest, rest >> 2, rest&2 != 0, rest&1 != 0}
-		}
-	}
-}
+// The bits of each field that are written plainly. What lies above them is written in unary.
+const digestBits, windowBits = 16, 4
+
+// stepBits is the same for the step from one parent to the next, among so many.
+func stepBits(links int) int { return parentBits - bits.Len(uint(links)) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (s LinkSet) MarshalText() ([]byte, error) {
-	return base64.StdEncoding.AppendEncode(nil, wire.Encode(s)), nil
+	w, at := bitString{bytes: binary.AppendUvarint(nil, uint64(len(s)))}, Parent(0)
+	w.at = 8 * len(w.bytes)
+	for _, parent := range slices.Sorted(maps.Keys(s)) {
+		link := s[parent]
+		w.putRice(uint64(parent-at), stepBits(len(s)))
+		w.put(uint64(binary.BigEndian.Uint16(link.Digest[:])), digestBits)
+		w.putRice(uint64(link.Window), windowBits)
+		w.putRice(uint64(one(link.Split)+2*one(link.Merge)), 0)
+		at = parent
+	}
+	return base64.StdEncoding.AppendEncode(nil, w.bytes), nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *LinkSet) UnmarshalText(text []byte) error {
 	data, err := base64.StdEncoding.AppendDecode(nil, text)
-	if *s = (LinkSet{}); err != nil {
-		return err
+	count, length := binary.Uvarint(data)
+	if err != nil || length <= 0 || count > uint64(len(data)) {
+		return errLinks
 	}
-	return wire.Decode(data, *s)
+	r, at := bitString{data, 8 * length}, Parent(0)
+	*s = LinkSet{}
+	for range count {
+		var link Link
+		at += Parent(r.takeRice(stepBits(int(count))))
+		binary.BigEndian.PutUint16(link.Digest[:], uint16(r.take(digestBits)))
+		link.Window = int(r.takeRice(windowBits))
+		kind := r.takeRice(0)
+		link.Split, link.Merge = kind&1 != 0, kind&2 != 0
+		(*s)[at] = link
+	}
+	if r.at > 8*len(data) {
+		return errLinks
+	}
+	return nil
+}
+
+var errLinks = errors.New("its links cannot be read")
+
+// bitString is bytes with a position in bits. Beyond their end all bits read as zeros.
+type bitString struct {
+	bytes []byte
+	at    int
+}
+
+func (b *bitString) put(value uint64, width int) {
+	for i := range width {
+		if b.at%8 == 0 {
+			b.bytes = append(b.bytes, 0)
+		}
+		b.bytes[b.at/8] |= byte(value>>i&1) << (b.at % 8)
+		b.at++
+	}
+}
+
+func (b *bitString) take(width int) (value uint64) {
+	for i := range width {
+		if b.at < 8*len(b.bytes) {
+			value |= uint64(b.bytes[b.at/8]>>(b.at%8)&1) << i
+		}
+		b.at++
+	}
+	return value
+}
+
+func (b *bitString) putRice(value uint64, plain int) {
+	b.put(value, plain)
+	for range value >> plain {
+		b.put(1, 1)
+	}
+	b.put(0, 1)
+}
+
+func (b *bitString) takeRice(plain int) uint64 {
+	value := b.take(plain)
+	for b.take(1) == 1 {
+		value += 1 << plain
+	}
+	return value
 }

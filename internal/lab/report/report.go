@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/lab/check"
 	"github.com/lanternet/lanternet/internal/lab/cost"
@@ -69,6 +70,8 @@ type Report struct {
 	// ReceiptsSafe says that every message with a receipt was read, once and in order, even if the run failed.
 	ReceiptsSafe bool     `json:"receipts_safe"`
 	Notes        []string `json:"notes,omitempty"`
+	// Unfinished counts the hosts that are missing or stopped early. Their mail and their links are unchecked.
+	Unfinished int `json:"hosts_unfinished,omitempty"`
 	Figures
 	ByCrossed   map[int]Spread     `json:"receipt_ms_by_sections_crossed"`
 	Sections    int                `json:"sections_at_end"`
@@ -84,24 +87,45 @@ type Report struct {
 	Timeline    []Moment           `json:"timeline"`
 }
 
-// Merge makes the report from the summaries of all hosts, of which there must be at least one.
-func Merge(summaries []*Summary) *Report {
-	all, seen, finished := NewSummary(summaries[0].Run, 0, summaries[0].Hosts), map[int]bool{}, 0
+// Combine adds up some summaries, of which there must be at least one. Merge makes the same report from the result.
+func Combine(summaries []*Summary) *Summary {
+	all, seen := NewSummary(summaries[0].Run, 0, summaries[0].Hosts), map[int]bool{}
+	all.Combined = new(Combined)
 	for _, s := range summaries {
-		if s.Run != all.Run || seen[s.Host] {
+		of := s.Combined
+		if of == nil {
+			of = &Combined{Hosts: []int{s.Host}, Finished: one(s.Unfinished == "")}
+		}
+		if s.Run != all.Run || slices.ContainsFunc(of.Hosts, func(host int) bool { return seen[host] }) {
 			all.Violations.Add(check.Broken, "a summary of host %d is a repeat, or of another run", s.Host)
 			continue
 		}
-		seen[s.Host] = true
 		if s.Unfinished != "" {
 			all.Violations.Add(check.Broken, "host %d got no further than %s", s.Host, s.Unfinished)
-		} else {
-			finished++
 		}
+		for _, host := range of.Hosts {
+			seen[host] = true
+		}
+		all.Combined.Finished += of.Finished
 		all.merge(s)
 	}
+	all.Combined.Hosts = slices.Sorted(maps.Keys(seen))
+	all.Chains.Compact()
+	all.Journeys = all.Journeys.Critical()
+	listed := map[chain.Ref]bool{}
+	all.Serving = slices.DeleteFunc(all.Serving, func(key chain.Ref) (repeated bool) {
+		repeated, listed[key] = listed[key], true
+		return repeated
+	})
+	return all
+}
+
+// Merge makes the report from the summaries of all hosts, of which there must be at least one.
+func Merge(summaries []*Summary) *Report {
+	all := Combine(summaries)
+	finished := all.Combined.Finished
 	for host := range all.Hosts {
-		if !seen[host] {
+		if _, seen := slices.BinarySearch(all.Combined.Hosts, host); !seen {
 			all.Violations.Add(check.Broken, "the summary of host %d is missing", host)
 		}
 	}
@@ -110,6 +134,7 @@ func Merge(summaries []*Summary) *Report {
 	all.checkForks()
 	all.checkAttacks()
 	r := all.report()
+	r.Unfinished = all.Hosts - finished
 	r.ReceiptsSafe = finished == all.Hosts && !r.breaks(check.Lost, check.Unverified, check.Duplicate, check.Reordered, check.Forged)
 	r.excuse(all)
 	return r

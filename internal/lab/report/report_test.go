@@ -8,10 +8,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/check"
+	"github.com/lanternet/lanternet/internal/lab/journey"
 	"github.com/lanternet/lanternet/internal/lab/meter"
 	"github.com/lanternet/lanternet/internal/lab/report"
 )
@@ -124,33 +128,54 @@ func TestStretchesAreReportedApart(t *testing.T) {
 	}
 }
 
-// A host of the stand-in sees six minutes of 12.5 messages a second, and up to 4,200 links.
+// standIn returns the summary of a host of the stand-in. It sees six minutes of 12.5 messages a second, and some links.
+func standIn(host, links int) *report.Summary {
+	s, random := report.NewSummary("run", host, 1000), rand.New(rand.NewPCG(uint64(host), 2))
+	s.Stretches = []report.Stretch{{}, {First: 6}, {First: 15}, {First: 20}, {First: 21}, {First: 28}}
+	for i := range 4500 {
+		w, ms := s.Window(i%36), 200+300*random.ExpFloat64()
+		w.Receipt.Add(ms)
+		w.Elsewhere.Add(ms)
+		s.Crossing(i%36, random.IntN(12)).Add(ms)
+	}
+	for i := range s.Windows {
+		w := &s.Windows[i]
+		w.Counts = report.Counts{report.Sent: 125, report.Delivered: 125}
+		for other := range 30 {
+			w.Counts[fmt.Sprint("count_", other)] = random.Int64N(1 << (other + 5))
+		}
+		for kind := range 150 {
+			size := func(times int64) int64 { return random.Int64N(times << (kind / 10)) }
+			row := meter.Row{Count: size(1), Frames: size(1), Bytes: size(200), FramesOut: size(1), BytesOut: size(90), CPU: size(40)}
+			w.Kinds.Add(meter.Kinds{fmt.Sprint("timer package.function", kind): row}, 1)
+		}
+	}
+	for link := range links {
+		id := sha256.Sum256(fmt.Append(nil, link))
+		s.Links[report.ParentOf(id)] = report.Link{Digest: [2]byte(id[8:]), Window: int(id[10] % 36), Split: id[11] < 5, Merge: id[12] < 5}
+	}
+	for node := range 55 {
+		section := (host*55 + node) % 2048
+		id := sha256.Sum256(fmt.Append(nil, "section", section))
+		s.Serving = append(s.Serving, chain.Ref{Prefix: address.Address{byte(section >> 3), byte(section << 5)}.Prefix(11), ID: id})
+		s.Chains.Made = append(s.Chains.Made, id[:8], id[8:16], id[16:24])
+	}
+	for phase := range 14 {
+		took := time.Duration(random.IntN(30_000)) * time.Millisecond
+		s.Finishes = append(s.Finishes, report.Finish{Phase: fmt.Sprint("phase ", phase), Took: took, Work: random.IntN(4000)})
+	}
+	for range 520 {
+		n := random.Int64N
+		step := journey.Step{Stream: n(1 << 32), Arrived: n(3e6), Node: n(1 << 16), From: n(1 << 16), Queued: n(50), Held: n(500)}
+		s.Journeys.Steps = append(s.Journeys.Steps, step)
+	}
+	return s
+}
+
+// The stand-in makes about 1,500 links, and at most 4,200.
 func TestASummaryIsSmall(t *testing.T) {
-	for links, fits := range map[int]bool{4200: true, 10_000: false} {
-		s, random := report.NewSummary("run", 0, 1000), rand.New(rand.NewPCG(1, 2))
-		s.Stretches = []report.Stretch{{}, {First: 6}, {First: 15}, {First: 20}, {First: 28}}
-		for i := range 4500 {
-			w, ms := s.Window(i%36), 200+300*random.ExpFloat64()
-			w.Receipt.Add(ms)
-			w.Elsewhere.Add(ms)
-			w.Counts = report.Counts{report.CPU: random.Int64N(1e10), report.PeerBytes: random.Int64N(1e8), report.RunnerCPU: random.Int64N(1e9)}
-			for other := range 20 {
-				w.Counts[fmt.Sprint("count_", other)] = random.Int64N(1e4)
-			}
-			s.Crossing(i%36, random.IntN(12)).Add(ms)
-		}
-		for i := range 36 * 150 {
-			size := random.Int64N(1 << (i % 150 / 10))
-			row := meter.Row{Count: size, Frames: size / 2, Bytes: 200 * size, FramesOut: size / 3, BytesOut: 90 * size, CPU: 40 * size}
-			s.Window(i/150).Kinds.Add(meter.Kinds{fmt.Sprint("timer package.function", i%150): row}, 1)
-		}
-		for range links {
-			digest := [2]byte{byte(random.Uint32()), byte(random.Uint32())}
-			s.Links[report.Parent(random.Uint64()>>24)] = report.Link{Digest: digest, Window: random.IntN(36), Split: random.IntN(50) == 0, Merge: random.IntN(50) == 0}
-		}
-		for range 55 {
-			s.Serving = append(s.Serving, chain.Ref{Generation: 400, ID: sha256.Sum256(fmt.Append(nil, random.Uint64()))})
-		}
+	for links, fits := range map[int]bool{1500: true, 4200: true, 10_000: false} {
+		s := standIn(0, links)
 		file := s.File()
 		read, err := report.ReadSummary(bytes.NewReader(file))
 		if err != nil || len(file) > report.MaxBytes || (read.Violations.Counts[check.Broken] == 0) != fits {
@@ -166,9 +191,37 @@ func TestASummaryIsSmall(t *testing.T) {
 			return all
 		}
 		kinds := read.Windows[0].Kinds
-		if sum(kinds) != sum(s.Windows[0].Kinds) || fits && len(kinds) < 10 {
+		if sum(kinds) != sum(s.Windows[0].Kinds) || links == 1500 && len(kinds) < 10 {
 			t.Errorf("%d links: its kinds came back as %v", links, kinds)
 		}
 		t.Logf("%d links: %d bytes, with %d kinds", links, len(file), len(kinds))
+	}
+}
+
+func TestACombinedSummaryGivesTheSameReport(t *testing.T) {
+	var all []*report.Summary
+	for host := range 40 {
+		all = append(all, standIn(host, 100))
+		all[host].Hosts = 40
+	}
+	for name, c := range map[string]struct {
+		summaries []*report.Summary
+		finished  int
+	}{"all hosts": {all, 40}, "two lost": {all[2:], 38}} {
+		want := report.Merge(c.summaries)
+		read, err := report.ReadSummary(bytes.NewReader(report.Combine(c.summaries).File()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, whole := report.Merge([]*report.Summary{read}), c.finished == len(all)
+		if got.String() != want.String() || got.Unfinished != len(all)-c.finished || got.Pass != whole || got.ReceiptsSafe != whole {
+			t.Errorf("%s: got\n%v\nwant\n%v", name, got, want)
+		}
+		if said := strings.Contains(got.String(), "2 hosts did not finish"); said == whole {
+			t.Errorf("%s: the report does not say who finished", name)
+		}
+		if report.Merge([]*report.Summary{read, all[5]}).Pass {
+			t.Errorf("%s: a host was counted twice", name)
+		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 const Period = workload.Period
 
 // MaxBytes bounds a written summary of one of a thousand hosts, so that all are easy to collect. Fewer have more each.
-const MaxBytes, manyHosts = 65_000, 1000
+const MaxBytes, manyHosts = 54_000, 1000
 
 // maxNotes keeps a report short when every host has something to say.
 const maxNotes = 20
@@ -31,6 +31,8 @@ const maxNotes = 20
 type Summary struct {
 	Run         string // the same on all hosts of a run
 	Host, Hosts int
+	// Combined is set if the summary stands for several hosts.
+	Combined *Combined `json:",omitempty"`
 	// Unfinished says what the host was doing, unless this is its last word.
 	Unfinished string
 	// NotMade says what the host ran out of, if that ended its run.
@@ -63,6 +65,12 @@ type Summary struct {
 	Serving     []chain.Ref
 	Stages      Counts
 	Connections Histogram // of each node, with other nodes
+}
+
+// Combined says whose summaries have been added up in one.
+type Combined struct {
+	Hosts    []int // in order
+	Finished int   // how many of them
 }
 
 // Stretch is the windows from First until the next stretch.
@@ -216,16 +224,35 @@ func NewSummary(run string, host, hosts int) *Summary {
 	}
 }
 
-// File returns s as gzipped JSON, within its share of the room. If need be it names fewer kinds of work.
+// Brief returns s without journeys and with few kinds of work, which is quick to write while messages are being timed.
+func (s *Summary) Brief() *Summary {
+	const kinds = 12
+	brief := s.folded(kinds)
+	brief.Journeys = journey.Log{}
+	return &brief
+}
+
+// folded returns s with so many kinds of work in each window, and the rest as one.
+func (s *Summary) folded(kinds int) Summary {
+	short := *s
+	short.Windows = slices.Clone(s.Windows)
+	for i := range short.Windows {
+		short.Windows[i].Kinds = fold(short.Windows[i].Kinds, kinds)
+	}
+	return short
+}
+
+// File returns s as gzipped JSON. One host's keeps within its share of the room. If need be it names fewer kinds of work.
 // Then it leaves out its journeys, and then links, and so fails the run, since one of them might have had a rival.
 func (s *Summary) File() []byte {
 	short, room := *s, MaxBytes*max(manyHosts/s.Hosts, 1)
 	file := short.pack()
+	if s.Combined != nil {
+		return file
+	}
 	for kinds := 64; len(file) > room && kinds > 0; file = short.pack() {
-		kinds, short.Windows = kinds*2/3, slices.Clone(s.Windows)
-		for i := range short.Windows {
-			short.Windows[i].Kinds = fold(short.Windows[i].Kinds, kinds)
-		}
+		kinds = kinds * 3 / 4
+		short = s.folded(kinds)
 	}
 	if len(file) > room {
 		short.Journeys, short.Notes = journey.Log{}, append(slices.Clip(s.Notes), "a host had no room for the messages that it followed")
@@ -244,7 +271,7 @@ func (s *Summary) File() []byte {
 
 func (s *Summary) pack() []byte {
 	var file bytes.Buffer
-	packed := gzip.NewWriter(&file)
+	packed, _ := gzip.NewWriterLevel(&file, gzip.BestCompression) // the level is valid
 	if err := errors.Join(json.NewEncoder(packed).Encode(s), packed.Close()); err != nil {
 		panic(err) // there is nothing in it that JSON cannot say
 	}

@@ -68,6 +68,9 @@ func (r *Report) String() string {
 func (r *Report) writeMail(b io.Writer) {
 	n := r.ViolationCounts
 	fmt.Fprintf(b, "\nmail: %d sent, %d with a receipt, of which %d late\n", r.Sent, r.Delivered, n[check.Late])
+	if r.Unfinished > 0 {
+		fmt.Fprintf(b, "  %d hosts did not finish: what they sent or were to read is unchecked\n", r.Unfinished)
+	}
 	fmt.Fprintf(b, "  with a receipt: %d missing, %d not verified\n", n[check.Lost], n[check.Unverified])
 	fmt.Fprintf(b, "  without: %d accepted and missing, %d never accepted, %d that arrived or may have\n",
 		n[check.Stuck], n[check.Unaccepted], n[check.Undelivered])

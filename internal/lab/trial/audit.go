@@ -41,6 +41,13 @@ func (t *Trial) Gather(verifier *chain.Verifier) {
 	}
 }
 
+// Examined notes that one of this host's nodes is honest, and has had its links gathered.
+func (t *Trial) Examined(node quorum.PublicKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.record.Examined = append(t.record.Examined, node)
+}
+
 // GatherClientKeys takes from a guide's verifier the keys under which its senders took their receipts.
 func (t *Trial) GatherClientKeys(l *Load, guide *Party, verifier *chain.Verifier) {
 	t.mu.Lock()
@@ -83,7 +90,7 @@ func (t *Trial) rooted(key chain.Trusted) bool {
 	if key.Generation >= section.Key.Generation {
 		return false
 	}
-	step := section.Steps()[key.Generation]
+	step := t.Genesis.Step(section, key.Generation)
 	if step.Link.Parent != key.Ref.ID {
 		return false
 	}
