@@ -59,6 +59,13 @@ func (in *Inclusion) Current(n *Network, now time.Time) bool {
 	return now.Before(in.Time.Add(n.Params.Skew+RootLifetime)) && !n.early(now, in.Time)
 }
 
+// Recent reports whether in's root is young enough to show that its key is within its grace, if it has been replaced.
+// An anchor signs only for the newest key that it knows, and has the last quarter of the grace to hear of the next.
+// The skew is not added: a verifier whose clock is ahead can still ask the key's section.
+func (in *Inclusion) Recent(n *Network, now time.Time) bool {
+	return now.Before(in.Time.Add(n.Params.Grace * 3 / 4))
+}
+
 // Includes reports whether in is signed for a key. Its signer need not be an anchor.
 func (in *Inclusion) Includes(n *Network, key Ref) bool {
 	return in.signed(n, signingKeys, in.Path.Root(n, in.leaf(n, key)))

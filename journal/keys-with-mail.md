@@ -30,6 +30,21 @@ An anchor's inclusion also shows that it has the key, so members no longer annou
 
 **The cost.** Each anchor gets a question from each active section every 2.5 minutes, and one for each new key: about 60 a second at the target. That does not grow with the verifiers.
 
+## Back to two minutes
+
+The chosen row gave up a defence: a root counted for 10 minutes, so former members could show a replaced key for that long to a section that had missed it. A routed question would have brought the successor, after which the key counts for `grace`.
+
+| Option | A replaced key can be shown for | Cost | |
+|---|---|---|---|
+| Always route a question | `grace` | All of the gain | No |
+| Take the word, and route a question in the background | 10 minutes, for the first message | A question for each pair | No |
+| Shorten every root's life | `grace` | Leaps fail between clocks that differ by a minute | No |
+| **With mail, take only roots younger than three quarters of `grace`** | **`grace`, if the anchors hear of the successor in 30 s** | Leaders ask each minute, and anchors sign anew after 15 s | Chosen |
+
+A root that goes with mail is at most 75 s old, so none of the gain is lost while the receiver's clock is under 15 s ahead of the anchors'. Otherwise it routes its question. A clock that is behind stretches the window, as it stretches the grace itself.
+Each anchor now gets about 135 questions a second at the target. It made a root every 1.6 s there already, since keys change faster than that.
+`TestAnchorsWord/DoesNotCountAfterTheGrace` asks the anchor for the old key's root each second, and shows the last one two minutes after the handover. It fails with the former rule.
+
 ## Figures
 
 These are single simulated runs of that workload. A wait is one certificate or receipt that a coordinator could not check at once.

@@ -19,12 +19,16 @@ func leapBugs() []mutant {
 		"t.atlas.Included(key, word.Inclusions) && ", "",
 		inPackage("protocol/core", "TestAnchorsWord/DoesNotCount"), "it has taken the key: true",
 	}, {
+		"leaps: any current root will do with mail", "internal/protocol/atlas/word.go",
+		"!in.Recent(w.env.Net, w.env.Now)", "!in.Current(w.env.Net, w.env.Now)",
+		inPackage("protocol/core", "TestAnchorsWord/DoesNotCount"), "it has taken the key: true",
+	}, {
 		"leaps: skipped links hide a fork", "internal/protocol/atlas/leap.go",
 		"len(branch) > 0 {", "false {",
 		inPackage("protocol/core", "BeforeAndAfterALeap"), "has no evidence of the fork",
 	}, {
 		"leaps: a question to the anchors for each asker", "internal/protocol/trust/inclusions.go",
-		"pause = renewInclusions", "pause = time.Second",
+		"pause = min(max(use, retryInclusions), renewInclusions)", "pause = time.Second",
 		inPackage("protocol/core", "TestLeap/TheAnchorsLoad"), "leaps took",
 	}}
 }

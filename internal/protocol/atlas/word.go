@@ -94,12 +94,13 @@ func (w *anchorsWord) instead(head chain.Ref) *chain.Checkpoint {
 	return w.CheckpointFor(head)
 }
 
-// Included reports whether some inclusions that came with mail are the anchors' current word for a key.
+// Included reports whether some inclusions that came with mail are the anchors' recent word for a key.
 func (w *anchorsWord) Included(key chain.Ref, inclusions []chain.Inclusion) bool {
 	for i := range inclusions {
 		w.env.Counters.ProofBytes += uint64(len(wire.Encode(&inclusions[i])))
 	}
-	_, err := w.atlas.CheckIncluded(w.env.Now, key, inclusions)
+	old := func(in chain.Inclusion) bool { return !in.Recent(w.env.Net, w.env.Now) }
+	_, err := w.atlas.CheckIncluded(w.env.Now, key, slices.DeleteFunc(slices.Clone(inclusions), old))
 	w.atlas.judged("inclusions", err)
 	return err == nil
 }

@@ -18,6 +18,7 @@ import (
 func mailingNetwork(t *testing.T) (w *network, source, destination []*node) {
 	w = newAlteredNetwork(t, 2, func(config *genesis.Config) {
 		config.Nodes[0].Anchor, config.Nodes[seats].Anchor = false, true
+		config.Params.MinSeats = seats - 2
 	})
 	return w.warm(), w.nodes[:seats], w.nodes[3*seats : 4*seats]
 }
@@ -101,30 +102,57 @@ func TestAnchorsWord(t *testing.T) {
 			t.Errorf("of %d members that have sent the certificate, %d have asked", len(senders), len(askers))
 		}
 	})
-	// Former members have kept a key's link and the word for it, and show those to a section that has missed the key.
-	for name, after := range map[string]time.Duration{"CountsWhileItIsRecent": 0, "DoesNotCountOnceItIsOld": 11 * time.Minute} {
+	t.Run("StaysRecentWhileMailFlows", func(t *testing.T) {
+		t.Parallel()
+		w, source, _ := mailingNetwork(t)
+		var latest chain.Inclusion
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if shared, ok := m.(*peer.Inclusions); ok && slices.Contains(source, from) {
+				latest = shared.Inclusions[0]
+			}
+			return true
+		}
+		w.changeKey(source)
+		s := w.writer(0)
+		for range 40 {
+			w.call(source[0], call.Send{Messages: s.write(1, 1)})
+			if w.run(5 * time.Second); !latest.Recent(w.Network, w.now) {
+				t.Fatalf("the section's root is %v old", w.now.Sub(latest.Time))
+			}
+		}
+	})
+	// Former members keep a key's link, and ask the anchor for its root for as long as that signs any. They show the last
+	// to a section that has missed both that key and the next.
+	for name, after := range map[string]time.Duration{"CountsWithinTheGrace": time.Minute, "DoesNotCountAfterTheGrace": 2 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w, source, destination := mailingNetwork(t)
-			key := w.changeKey(source)
+			key, stranger := w.changeKey(source), secret("stranger").Public()
 			var kept *peer.Certified
-			w.pass = func(_ *node, _ quorum.PublicKey, m peer.Message) bool {
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
 				certified, ok := m.(*peer.Certified)
 				if ok && kept == nil {
 					kept = certified
 				}
-				return !ok && !asksFor(m, key)
+				if included, ok := m.(*peer.Included); ok && to == stranger && included.Inclusion != nil {
+					kept.Word.Inclusions = []chain.Inclusion{*included.Inclusion}
+				}
+				return !ok && !(slices.Contains(destination, from) && asksFor(m, key))
 			}
 			s := w.writer(0)
 			w.call(source[0], call.Send{Messages: s.write(1, 1)})
-			if w.run(time.Second + after); kept == nil || kept.Word == nil {
+			if w.run(3 * time.Minute); kept == nil || kept.Word == nil {
 				t.Fatal("the certificate came without the anchors' word")
 			}
-			stranger := secret("stranger").Public()
+			w.turn(source[len(source)-2], core.Leave{})
+			for w.status(source[0]).Ref == key || w.now.Before(w.status(source[0]).Key.Birth.Add(after)) {
+				w.tell(w.nodes[seats], stranger, &peer.AskInclusion{For: key})
+				w.run(time.Second)
+			}
 			replay := certified(stranger, 1, peer.Parcel{}, kept.Attestation)
 			replay[1] = &peer.Certified{Token: 1, Attestation: kept.Attestation, Links: kept.Links, Word: kept.Word}
 			w.tell(destination[0], stranger, replay...)
-			if _, taken := w.reopen(destination[0]).Lookup(key.ID); taken != (after == 0) {
+			if _, taken := w.reopen(destination[0]).Lookup(key.ID); taken != (after < w.Params.Grace) {
 				t.Errorf("after %v it has taken the key: %v", after, taken)
 			}
 		})

@@ -17,7 +17,7 @@ import (
 // verifiers ask that section. The same word goes with the links that mail brings, so that mail waits for no trail.
 
 const (
-	// renewInclusions is how long inclusions are used before new ones are asked for.
+	// renewInclusions is the longest that inclusions are used before new ones are asked for.
 	renewInclusions = chain.RootLifetime / 2
 	// retryInclusions spaces the questions while too few anchors answer.
 	retryInclusions = 10 * time.Second
@@ -73,11 +73,14 @@ func (in *Inclusions) turnTo(key chain.Ref) {
 }
 
 // renew asks the anchors about the section's key, unless that has been done lately.
-func (in *Inclusions) renew() {
+func (in *Inclusions) renew() { in.renewAfter(renewInclusions) }
+
+// renewAfter is renew for a caller that needs younger roots.
+func (in *Inclusions) renewAfter(use time.Duration) {
 	in.turnTo(in.atlas.Own().Ref)
 	pause := retryInclusions
 	if in.word(in.key) != nil {
-		pause = renewInclusions
+		pause = min(max(use, retryInclusions), renewInclusions)
 	}
 	if in.env.Now.Sub(in.renewed) < pause {
 		return
@@ -107,7 +110,7 @@ func (in *Inclusions) checkpoint(key chain.Ref) *chain.Checkpoint {
 func (in *Inclusions) keepAtHand() {
 	if in.relay.Leads() {
 		in.used = in.env.Now
-		in.renew()
+		in.renewAfter(in.env.Net.Params.Grace / 2) // With rootAge, that keeps the roots Recent.
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	// rootAge is for how long an anchor answers from one signed root.
-	rootAge = time.Minute
+	rootAge = 15 * time.Second
 	// rootPause is how long an anchor waits, for each key in a root, before it makes another for a key that is newer.
 	// Making roots so takes under a twentieth of its time.
 	rootPause = 200 * time.Microsecond

@@ -24,8 +24,8 @@ func (t *Trust) Push(far address.Address, theirs, ours chain.Ref) ([]chain.Link,
 // TakePushed takes what has come with a certificate or a receipt under some key. It returns the links that the node had
 // never seen, for Atlas.News.
 //
-// Anyone can send these, and a checkpoint has no date. So the checkpoint is taken only with current inclusions.
-// Otherwise former members could show a key hours after its section has replaced it.
+// Anyone can send these, and a checkpoint has no date. So the checkpoint is taken only with recent inclusions.
+// Otherwise former members could show a key after its section has replaced it, and its grace has ended.
 func (t *Trust) TakePushed(key chain.Ref, links []chain.Link, word *peer.Word) []chain.Link {
 	unseen := t.atlas.Arrived(links)
 	if word == nil || word.Checkpoint.For != key || !t.takesWord(key.Prefix) {
