@@ -72,3 +72,24 @@ The lab's path was read and tried beforehand, since the run could be afforded on
 
 - **The last reading** took up to 41 of its 55 s on 100 machines. One mailbox of 9,760 streams took 42 s on 30 real nodes that shared two cores, just after an overload. So the large run was given `--closing 150s` in advance. No receipt's deadline depends on that.
 - **Two paths first run beyond 256 sections:** a table that comes in pages, and the lab's clients that hold only some keys. 11,000 simulated nodes in 308 sections passed, with stale nodes, both waves and the fork, at 150 messages a second.
+
+## The faults
+
+The model now has the loss and the healing too, and is fitted to the runs of 5338a501. The earlier three are no longer in it, since a message has become dearer.
+Only the printed reports of the new runs were kept. They lack the quiet stretch's links, so that count is calculated, and its error compares two calculations.
+
+| Option for the healing | From 25 machines, for 100: CPU for a message beyond that of the loss |
+|---|---|
+| The same at any size | 7.6 ms |
+| In proportion to the dark sections | 29 ms |
+| **One search for each pair of sections with mail across the cut, times the sections on its way** | **19.1 ms** |
+| Measured | 18.9 ms |
+
+That was not blind: the formula was written with both reports at hand. The pairs stop growing once each backlogged message has its own, at about 1,000 machines.
+The new keys after a loss were 39% too few, among 18 in the run, since the model leaves out the steady churn.
+
+This is the prediction for 200 machines, from those two runs, made before any such run. It is of the same build, so a cheaper healing should beat it.
+
+| Quiet: CPU ms, kB, p99 ms, busy cores | Loss: CPU ms, busy cores | Healing: CPU ms, busy cores, MiB |
+|---|---|---|
+| 35.3, 170, 1,062, 0.98 | 42.3, 1.11 | 67.0, 1.58, 97 |

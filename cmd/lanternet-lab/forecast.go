@@ -21,8 +21,9 @@ import (
 // mostForecastNodes bounds a forecast, which draws an address for each node.
 const mostForecastNodes = 2_000_000
 
-const forecastHelp = `Fit a model to real runs of a workload, and predict its quiet stretch on
-another number of machines: as young as the first run was, and once settled.
+const forecastHelp = `Fit a model to real runs of a workload, and predict its quiet stretch, its
+loss and its healing on another number of machines: as young as the first run
+was, and once settled.
 
 Each run is given as MACHINES=REPORT, with what merge --json printed, or a .gz
 file that merge --summary wrote.`
@@ -128,14 +129,18 @@ func readReport(path string) (*report.Report, error) {
 
 func printForecast(out io.Writer, m *forecast.Model, w *workload.Workload, age time.Duration, run *forecast.Run) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintf(table, "%d nodes in %d sections send %.0f messages a second. A key changes %.1f times an hour.\n\n",
+	fmt.Fprintf(table, "%d nodes in %d sections send %.0f messages a second. A key changes %.1f times an hour.\n",
 		w.Nodes, forecast.Sections(w), w.Rate, m.KeyChanges())
+	fmt.Fprintf(table, "The loss makes %.0f new keys.\n\n", forecast.LostKeys(w))
 	fmt.Fprintf(table, "\tsettled\tat %.0f s\t", age.Seconds())
 	if run != nil {
 		fmt.Fprint(table, "measured\terror\t")
 	}
 	settled := m.Predict(w, forecast.Settled)
 	for i, young := range m.Predict(w, age) {
+		if young == 0 && forecast.Figure(i) >= forecast.Cores {
+			continue // the runs had no such faults
+		}
 		fmt.Fprintf(table, "\n%v\t%.2f\t%.2f\t", forecast.Figure(i), settled[i], young)
 		if run != nil {
 			fmt.Fprintf(table, "%.2f\t%+.0f%%\t", run.Figures[i], 100*(young/run.Figures[i]-1))

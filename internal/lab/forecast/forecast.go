@@ -2,7 +2,10 @@
 //
 // Three counts grow with the network: hops, handshakes between distant leaders, and links checked. They are
 // calculated from the workload. Real runs give the rate at which keys change, most prices, and the rest of each
-// figure, which is taken to be the same at any size. The model describes a quiet network, and says nothing of faults.
+// figure, which is taken to be the same at any size.
+//
+// Two more grow with the faults: the new keys after a loss, and the searches that a partition leaves.
+// The model gives what they demand of the machines. It does not say how long mail waits on a machine that is full.
 // journal/forecast.md has its errors.
 package forecast
 
@@ -27,11 +30,20 @@ const (
 	P50
 	P99
 	MiB
+	Cores // that are busy on the median machine, with whatever
+	LossKeys
+	LossCPU
+	LossCores
+	HealCPU // in the worst 10 s
+	HealCores
+	HealMiB
 	figures
 )
 
 var names = [figures]string{
 	"hops", "ends of handshakes", "links checked", "frames", "kB", "CPU ms", "p50 ms", "p99 ms", "largest node MiB",
+	"busy cores", "loss: new keys a second", "loss: CPU ms", "loss: busy cores",
+	"healing: CPU ms", "healing: busy cores", "healing: largest node MiB",
 }
 
 func (f Figure) String() string { return names[f] }
@@ -52,19 +64,26 @@ const Settled = time.Duration(math.MaxInt64)
 type Model struct {
 	changes float64 // of its key, by a section in a second
 	prices  prices
+	strain  strain
 	rest    Figures // what the calculation leaves unexplained
 }
 
 // Fit returns the model of at least one run. Each run weighs as much as it has messages.
 func Fit(runs ...*Run) *Model {
-	m, messages := new(Model), 0.0
+	m, messages, strained := new(Model), 0.0, 0.0
 	for _, r := range runs {
 		messages += r.messages
+		if r.strain != (strain{}) {
+			strained += r.messages
+		}
 	}
 	for _, r := range runs {
 		weight := r.messages / messages
 		m.changes += weight * r.changes
 		m.prices.add(&r.prices, weight)
+		if r.strain != (strain{}) {
+			m.strain.add(&r.strain, r.messages/strained)
+		}
 		m.rest.add(&r.Figures, weight)
 		m.rest.add(counts(r.shape, r.changes, r.Age), -weight)
 		m.rest.add(r.prices.of(&r.Figures, r.shape.sections), -weight)
@@ -85,11 +104,22 @@ func (m *Model) Predict(w *workload.Workload, age time.Duration) Figures {
 		f[count] = max(f[count], 0) // the rest may be negative, and the network smaller than any that was run
 	}
 	f.add(m.prices.of(&f, s.sections), 1)
+	m.strain.predict(&f, s, age)
 	return f
 }
 
 // KeyChanges returns how often a section changes its key in an hour.
 func (m *Model) KeyChanges() float64 { return m.changes * time.Hour.Seconds() }
+
+// LostKeys returns how many sections make a new key after a workload's loss of machines.
+func LostKeys(w *workload.Workload) (keys float64) {
+	if f, ok := faultsOf(w); ok {
+		for _, made := range shapeOf(w).evictions(f.lost) {
+			keys += made
+		}
+	}
+	return keys
+}
 
 // Sections returns how many sections a workload's nodes form.
 func Sections(w *workload.Workload) int { return int(shapeOf(w).sections) }

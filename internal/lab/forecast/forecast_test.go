@@ -51,13 +51,15 @@ func realRun(t *testing.T, machines int) *forecast.Run {
 func TestAModelOfOneRunReturnsThatRun(t *testing.T) {
 	run := realRun(t, 100)
 	for figure, got := range forecast.Fit(run).Predict(standIn(t, 100), run.Age) {
-		if want := run.Figures[figure]; !(math.Abs(got/want-1) < 1e-9) {
+		calculated := forecast.Figure(figure) == forecast.LossKeys
+		most := map[forecast.Figure]float64{forecast.LossCores: 0.05, forecast.HealCores: 0.05}[forecast.Figure(figure)] // by a line
+		if want := run.Figures[figure]; !calculated && !(math.Abs(got/want-1) < most+1e-9) {
 			t.Errorf("%v: %v, want %v", forecast.Figure(figure), got, want)
 		}
 	}
 }
 
-// CPU and latency are left out. They depend on the machines, and a third of the smaller run's time was stolen.
+// CPU and latency depend on the machines, so the healing is compared as a multiple of the quiet CPU.
 func TestASmallRunPredictsALargerOne(t *testing.T) {
 	larger := realRun(t, 100)
 	predicted := forecast.Fit(realRun(t, 25)).Predict(standIn(t, 100), larger.Age)
@@ -68,29 +70,53 @@ func TestASmallRunPredictsALargerOne(t *testing.T) {
 			t.Errorf("%v: predicted %.2f, measured %.2f", figure, got, want)
 		}
 	}
+	surge := func(f forecast.Figures) float64 { return f[forecast.HealCPU] / f[forecast.CPU] }
+	if got, want := surge(predicted), surge(larger.Figures); !(math.Abs(got/want-1) < 0.1) {
+		t.Errorf("the healing: predicted %.2f times the quiet CPU, measured %.2f", got, want)
+	}
 }
 
 // These are the errors that docs/scale.md states, in percent.
 func TestTheErrorOnARunThatWasNotFitted(t *testing.T) {
-	stated, later := forecast.Figures{5, 1, -29, -4, 0, -7, -1, -2, -7}, realRun(t, 500)
-	for i, predicted := range forecast.Fit(realRun(t, 25), realRun(t, 100)).Predict(standIn(t, 500), later.Age) {
+	stated, later := forecast.Figures{-1, 1, 29, 4, -4, -12, -7, 4, -1, -18, -39, -8, -11, -6, -10, -9}, realRun(t, 100)
+	for i, predicted := range forecast.Fit(realRun(t, 25)).Predict(standIn(t, 100), later.Age) {
 		if got := math.Round(100 * (predicted/later.Figures[i] - 1)); got != stated[i] {
 			t.Errorf("%v: the error is %v%%, and the manual says %v%%", forecast.Figure(i), got, stated[i])
 		}
 	}
 }
 
-func TestOnlyLinksGrowInProportion(t *testing.T) {
+func TestOnlyLinksAndKeysGrowInProportion(t *testing.T) {
 	m := forecast.Fit(realRun(t, 25), realRun(t, 100))
 	small, large := m.Predict(standIn(t, 1000), forecast.Settled), m.Predict(standIn(t, 4000), forecast.Settled)
 	for i := range small {
 		least, most := 1.0, 1.5
-		if forecast.Figure(i) == forecast.Links {
+		if f := forecast.Figure(i); f == forecast.Links || f == forecast.LossKeys {
 			least, most = 3.8, 4.2
 		}
 		if growth := large[i] / small[i]; !(growth >= least && growth <= most) {
 			t.Errorf("%v: four times the nodes give %.2f times as much", forecast.Figure(i), growth)
 		}
+	}
+}
+
+// A section of n nodes loses none with a chance of 0.96 to the n, and the stand-in's have 32 on average.
+func TestMostSectionsMakeAKeyAfterALoss(t *testing.T) {
+	w := standIn(t, 1000)
+	if share := forecast.LostKeys(w) / float64(forecast.Sections(w)); math.Abs(share-(1-math.Pow(0.96, 32))) > 0.02 {
+		t.Errorf("a share of %.2f do", share)
+	}
+}
+
+func TestARunThatEndsBeforeItsFaultsPredictsNone(t *testing.T) {
+	w, r := standIn(t, 100), realReport(t, 100)
+	r.Timeline = r.Timeline[:15]
+	run, err := forecast.Observe(w, r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f := forecast.Fit(run).Predict(w, run.Age); f[forecast.CPU] == 0 || f[forecast.LossCPU]+f[forecast.HealCPU] != 0 {
+		t.Errorf("got %v", f)
 	}
 }
 

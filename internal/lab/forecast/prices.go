@@ -37,7 +37,7 @@ func (p *prices) of(counts *Figures, sections float64) *Figures {
 
 // pricesOf takes the prices from within one run. Those from a difference between two runs would
 // mostly be the difference between their machines.
-func pricesOf(part *report.Part) prices {
+func pricesOf(part *report.Part, links float64) prices {
 	relaying := kind(part, hop)
 	hops, frames := float64(relaying.Count), float64(relaying.Frames)
 	frameCPU := kind(part, report.Outside).CPU / float64(max(part.Counts[report.Frames], 1))
@@ -48,24 +48,31 @@ func pricesOf(part *report.Part) prices {
 			P99: slope(part.ByCrossed, func(s report.Spread) float64 { return s.P99 }),
 		},
 		handshake: Figures{CPU: cost.Fitted().Node[cost.Handshake] / 1e6},
-		link: Figures{
-			CPU: linkCPU, KB: part.ProofBytes * float64(part.Delivered) / 1000 / float64(max(part.Counts[report.Links], 1)),
-		},
-		section: Figures{MiB: sectionMiB},
+		link:      Figures{CPU: linkCPU, KB: part.ProofBytes / 1000 / max(links, 1/float64(part.Delivered))},
+		section:   Figures{MiB: sectionMiB},
 	}
 }
 
 // slope returns the milliseconds that a further section on the path adds, by least squares over all messages.
-// A negative slope is noise, and counts as none.
 func slope(byCrossed map[int]report.Spread, figure func(report.Spread) float64) float64 {
-	var n, x, y, xx, xy float64
+	var l line
 	for _, crossed := range slices.Sorted(maps.Keys(byCrossed)) {
-		count, at, ms := float64(byCrossed[crossed].Count), float64(crossed), figure(byCrossed[crossed])
-		n, x, y = n+count, x+count*at, y+count*ms
-		xx, xy = xx+count*at*at, xy+count*at*ms
+		l.add(float64(crossed), figure(byCrossed[crossed]), float64(byCrossed[crossed].Count))
 	}
-	if n*xx <= x*x {
+	return l.slope()
+}
+
+// line holds the sums for least squares.
+type line struct{ n, x, y, xx, xy float64 }
+
+func (l *line) add(x, y, weight float64) {
+	*l = line{l.n + weight, l.x + weight*x, l.y + weight*y, l.xx + weight*x*x, l.xy + weight*x*y}
+}
+
+// slope is never negative, since that would be noise.
+func (l *line) slope() float64 {
+	if l.n*l.xx <= l.x*l.x {
 		return 0
 	}
-	return max((n*xy-x*y)/(n*xx-x*x), 0)
+	return max((l.n*l.xy-l.x*l.y)/(l.n*l.xx-l.x*l.x), 0)
 }

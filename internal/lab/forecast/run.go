@@ -20,7 +20,7 @@ const (
 	mostRateError = 0.1
 )
 
-// Run is the quiet stretch of a real run.
+// Run is the quiet stretch of a real run, and its faults.
 type Run struct {
 	Figures // as measured
 	// Age is the time from the first message to the middle of the stretch.
@@ -30,6 +30,7 @@ type Run struct {
 	messages float64
 	changes  float64 // of its key, by a section in a second
 	prices   prices
+	strain   strain
 }
 
 // Observe takes a run from its report. The workload must be of the size that was run.
@@ -52,7 +53,7 @@ func Observe(w *workload.Workload, r *report.Report) (*Run, error) {
 	}
 	run := &Run{
 		Age:   time.Duration((part.At + part.Seconds/2) * float64(time.Second)),
-		shape: shapeOf(w), messages: messages, prices: pricesOf(part),
+		shape: shapeOf(w), messages: messages,
 	}
 	run.Figures = Figures{
 		Hops:       float64(relaying.Count) / messages,
@@ -64,6 +65,11 @@ func Observe(w *workload.Workload, r *report.Report) (*Run, error) {
 	for _, earlier := range r.Stretches[:at+1] {
 		run.changes += float64(earlier.Links) / run.shape.sections / (part.At + part.Seconds)
 	}
+	if _, counted := part.Counts[report.Links]; !counted { // a printed report does not have them for each stretch
+		run.Figures[Links] = counts(run.shape, run.changes, run.Age)[Links]
+	}
+	run.prices = pricesOf(part, run.Figures[Links])
+	run.observeFaults(r, part)
 	return run, nil
 }
 

@@ -17,6 +17,7 @@ type shape struct {
 	*workload.Workload
 	sections float64
 	levels   []level
+	sizes    [chain.MaxNodes + 1]float64 // how many sections have so many nodes
 }
 
 // level is the sections whose prefixes have one length.
@@ -34,14 +35,15 @@ func shapeOf(w *workload.Workload) shape {
 	for i := range addresses {
 		addresses[i] = w.Derive("address", i)
 	}
+	s := shape{Workload: w}
 	var levels [chain.MaxDepth + 1]level
 	for _, group := range genesis.Divide(params, addresses) {
 		l := &levels[group.Prefix.Len()]
 		l.depth = group.Prefix.Len()
 		l.sections++
 		l.members += float64(min(len(group.Nodes), params.MaxSeats))
+		s.sizes[min(len(group.Nodes), chain.MaxNodes)]++
 	}
-	s := shape{Workload: w}
 	for _, l := range levels {
 		if l.sections > 0 {
 			s.sections, s.levels = s.sections+l.sections, append(s.levels, l)
@@ -55,12 +57,14 @@ func shapeOf(w *workload.Workload) shape {
 func (s shape) scattered() float64 { return 1 - s.Pairing.Near - s.Pairing.Far }
 
 // hops returns the relays for a message: one for each bit of the prefix in which its two ends differ.
-func (s shape) hops() float64 {
-	depth := 0.0
+func (s shape) hops() float64 { return s.depth() * (s.Pairing.Far + s.scattered()/2) }
+
+// depth returns the mean length of the prefix that holds an address.
+func (s shape) depth() (depth float64) {
 	for _, l := range s.levels {
 		depth += l.sections * l.share() * float64(l.depth)
 	}
-	return depth * (s.Pairing.Far + s.scattered()/2)
+	return depth
 }
 
 // meetings returns how many scattered messages pass between two sections in a second, either way.

@@ -65,7 +65,7 @@ func TestTheFormulasMatchACountOfMessages(t *testing.T) {
 	const depth, sections, members, changes = 9, 512, 25, 0.05
 	w := &workload.Workload{Rate: 1000}
 	w.Pairing.Near, w.Pairing.Far = 0.1, 0.4
-	s := shape{w, sections, []level{{depth, sections, sections * members}}}
+	s := shape{Workload: w, sections: sections, levels: []level{{depth, sections, sections * members}}}
 	// At the first age leaders still have room for every connection. At the second they have not.
 	for _, age := range []time.Duration{40 * time.Second, 200 * time.Second} {
 		calculated, counted := counts(s, changes, age), play(s, changes, age)
