@@ -53,6 +53,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Nodes that move](moving.md)
 - [Stopping, leaving, and the floor of four](seats.md)
 - [One order for every stopped section](rescue.md)
+- [One run by each operator](standing-word.md)
 - [The register: sections that come back without a person](register.md), a design
 
 ## Messages

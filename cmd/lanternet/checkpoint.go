@@ -17,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/textfile"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 const checkpointHelp = `Choose the real branch of a disputed section, or revive one whose key has expired.
@@ -33,15 +34,16 @@ It signs only what a named node itself reports, and over a third of that node's
 section with it, unless you give --few. A node's answer is not signed, so each must
 be on this machine, at the end of an SSH tunnel, or behind HTTPS.
 
-If several anchors must sign, the signatures so far are saved in --file. Take it
-to the next anchor's machine, and run the same command there. Signatures count for
-one key only, so all must sign before it expires or is replaced.`
+If several anchors must sign, each operator runs it once with --wait, and leaves it
+running for up to a day. It signs each later key on the branch that you have chosen,
+and exchanges signatures through the anchors. Without --wait, take --file to the next
+anchor's machine. All must then sign before the key expires or is replaced.`
 
 type checkpointRun struct {
 	*app
 	dir, network, file string
 	urls, keys         []string
-	yes, few           bool
+	yes, few, wait     bool
 }
 
 // checkpointResult is what became of one section's checkpoint.
@@ -68,6 +70,9 @@ func (a *app) checkpointCommand() *cobra.Command {
 	// This revives a section whose last key too few remember, a gain that has no figure. It is off because one node's word then decides.
 	// Turn it on only if an expired section's members hold different keys, and its disks were restored. See journal/bugs/SY3.md.
 	cmd.Flags().BoolVar(&c.few, "few", false, "sign a named node's present key even if its peers lag behind it")
+	// This lets operators be slower than a key. It is off because the command then runs for hours, and signs unattended.
+	// Turn it on whenever other operators must sign too. See journal/standing-word.md.
+	cmd.Flags().BoolVar(&c.wait, "wait", false, "keep running, and sign the branch's later keys, until enough anchors have")
 	return cmd
 }
 
@@ -87,11 +92,7 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	if len(reports) == 0 {
 		return fail(exitUnreachable, errors.New("no node answers"), "start the nodes first, and name one with --node")
 	}
-	agreed := reports.Agreed
-	if c.few {
-		agreed = reports.AgreedByFew
-	}
-	drafts, err := agreed(c.urls)
+	drafts, err := c.agreed(reports)
 	if err != nil {
 		return fail(exitInvalid, err, "nothing was signed; try again in a minute, and if it lasts, find out which branch is real, and name a node that is on it")
 	}
@@ -108,6 +109,9 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	}
 	if err := signAsAnchors(network, c.dir, c.keys, drafts); err != nil {
 		return err
+	}
+	if c.wait {
+		return c.stand(ctx, network, transport, reports, drafts)
 	}
 	var delivered []chain.Ref
 	for _, draft := range drafts {
@@ -128,10 +132,17 @@ func (c *checkpointRun) run(ctx context.Context) error {
 	}
 	if key, expired := checkpoint.Ask(ctx, transport, c.urls).Expired(delivered); expired {
 		return fail(exitUnhealthy, fmt.Errorf("key %v has expired, so its section is still stopped", key),
-			"it now agrees on a renewal; have the anchors sign that within %s, or run `lanternet rescue`, which allows a day",
+			"it now agrees on a renewal; have the anchors sign that within %s, or with --wait, which allows a day",
 			span(network.Params.Lifetime))
 	}
 	return nil
+}
+
+func (c *checkpointRun) agreed(reports checkpoint.Reports) ([]*checkpoint.Draft, error) {
+	if c.few {
+		return reports.AgreedByFew(c.urls)
+	}
+	return reports.Agreed(c.urls)
 }
 
 func (r checkpointResult) write(w io.Writer) {
@@ -182,23 +193,32 @@ func (c *checkpointRun) adopt(drafts []*checkpoint.Draft) (others []*checkpoint.
 	return others, nil
 }
 
-// signAsAnchors signs with the keys in some files, or else with the anchor's key in a directory.
-func signAsAnchors(network *chain.Network, dir string, keys []string, drafts []*checkpoint.Draft) error {
-	if len(keys) == 0 {
-		keys = []string{node.Dir(dir).AnchorFile()}
+// anchorKeys reads the keys in some files, or else the anchor's key in a directory.
+func anchorKeys(dir string, paths []string) (secrets []*quorum.Secret, err error) {
+	if len(paths) == 0 {
+		paths = []string{node.Dir(dir).AnchorFile()}
 	}
-	for _, path := range keys {
+	for _, path := range paths {
 		secret, err := node.ReadKey(path)
 		if err != nil {
-			return err
+			return nil, err
 		}
+		secrets = append(secrets, secret)
+	}
+	return secrets, nil
+}
+
+// signAsAnchors signs with those keys.
+func signAsAnchors(network *chain.Network, dir string, keys []string, drafts []*checkpoint.Draft) error {
+	secrets, err := anchorKeys(dir, keys)
+	for _, secret := range secrets {
 		for _, draft := range drafts {
 			if err := draft.Sign(network, secret); err != nil {
 				return fail(exitUsage, err, "run this on an anchor's machine, or name an anchor's key with --key")
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 func (c *checkpointRun) save(network *chain.Network, drafts []*checkpoint.Draft) error {
@@ -211,6 +231,6 @@ func (c *checkpointRun) save(network *chain.Network, drafts []*checkpoint.Draft)
 	}
 	return fail(exitUnhealthy, errors.New("more anchors must sign"),
 		"take %s to another anchor's machine, and run this command there; a renewal expires %s after it was agreed, "+
-			"and a running section replaces its present key at least every %s",
+			"and a running section replaces its present key at least every %s; with --wait there is a day",
 		c.file, span(network.Params.Lifetime), span(network.Params.Renewal))
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 )
 
@@ -130,7 +129,8 @@ func TestCheckpointSucceedsOnlyIfItsKeyIsLive(t *testing.T) {
 	}
 }
 
-func TestCheckpointOutlastsAChangeOfKey(t *testing.T) {
+// TestScripts/checkpoint-wait has the same with --wait.
+func TestCheckpointWithAFileSaysThatTheKeyHasChanged(t *testing.T) {
 	r := newSigningRound(t)
 	away := standing{key: r.Genesis(), stage: call.Expired}
 	before := standing{key: r.Renew(away.key), stage: call.Member}
@@ -142,7 +142,9 @@ func TestCheckpointOutlastsAChangeOfKey(t *testing.T) {
 	}
 	r.place(after, away, after)
 	code, out := r.sign(last, last+1)
-	knownbug.Expect(t, "HG116", "(?s)do not count for key .* must sign again", knownbug.If(code != 0, "%s", out))
+	if code != exitUnhealthy || !strings.Contains(out, "must sign again") || !strings.Contains(out, "--wait") {
+		t.Errorf("at another key it exits with %d:\n%s", code, out)
+	}
 
 	// The file still has the first signatures, in case the last operator had only named the wrong node.
 	r.place(before, away, before)

@@ -30,10 +30,14 @@ minute. It asks every member of every section. For each section that has stopped
 says why, what the order would do, and what that would risk. Then it asks before it
 signs with the anchor's key.
 
-If several anchors must sign, take --file to the next anchor's machine, and run the
-same command there. Each run surveys the network for itself. The run that completes
-the order hands it out, and the sections recover by themselves. An order counts for
-four key lifetimes from its drafting, which is a day by default.
+If several anchors must sign, each operator runs it once with --wait, and leaves it
+running. It surveys again every ten minutes, signs what those sections need by then,
+and exchanges signatures through the anchors. It never calls more members absent than
+you have agreed to. It ends when the sections have gone on, or after four key
+lifetimes, which is a day by default.
+
+Without --wait, take --file to the next anchor's machine. The run that completes the
+order hands it out. Those who have signed must sign again if a section has changed.
 
 An anchor that has lost track of a section needs no file and no other signature. It
 trusts that section's key as soon as its own operator has run this.
@@ -46,7 +50,7 @@ type rescueRun struct {
 	*app
 	dir, networkFile, file, url string
 	keys                        []string
-	yes, dryRun                 bool
+	yes, dryRun, wait           bool
 
 	network  *chain.Network
 	surveyed time.Time // when the survey began, which is what the operator's word is about
@@ -88,6 +92,10 @@ func (a *app) rescueCommand() *cobra.Command {
 	// This lets a script sign, a gain that has no figure. It is off because only a person can know that the absent
 	// have really stopped. Turn it on when that has been checked in another way. See journal/rescue.md.
 	flags.BoolVar(&r.yes, "yes", false, "sign without asking")
+	// This spares operators a second signing. It is off because the command then runs for hours, and signs unattended.
+	// Turn it on whenever other operators must sign too. See journal/standing-word.md.
+	flags.BoolVar(&r.wait, "wait", false, "keep running and signing until the sections have gone on")
+	cmd.MarkFlagsMutuallyExclusive("wait", "dry-run")
 	return cmd
 }
 
@@ -124,6 +132,9 @@ func (r *rescueRun) run(ctx context.Context) (err error) {
 		if err := r.print(result, result.write); err != nil {
 			return err
 		}
+	}
+	if r.wait && slices.ContainsFunc(curable, func(result *rescueResult) bool { return result.Cause != survey.Untrusted }) {
+		return r.stand(ctx, nodes, taken, curable)
 	}
 	return cmp.Or(r.verdict(results), r.checkAnchors(taken))
 }

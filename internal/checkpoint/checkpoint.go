@@ -5,6 +5,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -276,12 +277,29 @@ func (d *Draft) Adopt(earlier []Draft) {
 	}
 }
 
+// AdoptGenuine is Adopt for a draft from another machine, whose false signatures must not displace true ones.
+func (d *Draft) AdoptGenuine(n *chain.Network, other *Draft) {
+	if other.Key != d.Key {
+		return
+	}
+	for _, anchor := range n.Latest().Signers() {
+		if s := other.Signatures[anchor]; !bytes.Equal(s, d.Signatures[anchor]) && other.signedBy(n, anchor) {
+			d.Signatures[anchor] = s
+		}
+	}
+}
+
+func (d *Draft) signedBy(n *chain.Network, anchor quorum.PublicKey) bool {
+	s := d.Signatures[anchor]
+	return len(s) == len(quorum.Signature{}) && n.Signed(anchor, chain.CheckpointDigest(n, d.Key), quorum.Signature(s))
+}
+
 // Checkpoint returns the checkpoint, and how many more anchors must sign before it counts.
 func (d *Draft) Checkpoint(n *chain.Network) (checkpoint chain.Checkpoint, missing int) {
 	checkpoint.For, checkpoint.Under = d.Key, n.LatestID()
-	digest, cert := chain.CheckpointDigest(n, d.Key), &checkpoint.Certificate
+	cert := &checkpoint.Certificate
 	for seat, anchor := range n.Latest().Signers() {
-		if s := d.Signatures[anchor]; len(s) == len(quorum.Signature{}) && n.Signed(anchor, digest, quorum.Signature(s)) {
+		if s := d.Signatures[anchor]; d.signedBy(n, anchor) {
 			cert.Signers, cert.Signatures = cert.Signers.With(seat), append(cert.Signatures, quorum.Signature(s))
 		}
 	}

@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `TestAnEarlyOrderForksNoKey`.
 
-**Cost.** If a key expires while its order gathers signatures, that entry starts afresh.
+**Cost.** If a key expires while its order gathers signatures, that entry starts afresh. Commands that [wait](../standing-word.md) sign it again by themselves.

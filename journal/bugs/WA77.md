@@ -11,6 +11,6 @@ State: fixed.
 **Fix.** After the delivery it asks the named nodes again, and exits with 7 if one holds a delivered key that has expired. It still delivers, because the members agree on a fresh renewal only once they hold that key.
 The file keeps the drafts for other keys. The command says when a section's signatures start afresh, and how long they count. That they do not count for longer is [HG116](HG116.md).
 
-**Test.** `TestCheckpointSucceedsOnlyIfItsKeyIsLive` and `TestCheckpointOutlastsAChangeOfKey`.
+**Test.** `TestCheckpointSucceedsOnlyIfItsKeyIsLive` and `TestCheckpointWithAFileSaysThatTheKeyHasChanged`.
 
 **Cost.** One more status call to each named node.

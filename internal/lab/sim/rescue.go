@@ -48,6 +48,11 @@ func (a apis) Rescue(_ context.Context, api string, entries []order.Entry) error
 	return err
 }
 
+func (a apis) Post(_ context.Context, api string, page *order.Page) error {
+	_, err := a.call(api, call.Rescue{Page: page})
+	return err
+}
+
 // Order is a rescue order that all anchors have signed.
 type Order struct {
 	Findings []*survey.Finding

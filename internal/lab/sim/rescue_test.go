@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
@@ -26,26 +27,37 @@ func newStricken(t *testing.T, params chain.Params, seats int, prefixes ...strin
 
 // newStrickenWith takes the indices of the nodes that are anchors.
 func newStrickenWith(t *testing.T, anchors []int, params chain.Params, seats int, prefixes ...string) *stricken {
+	setup := strickenSetup(params, anchors)
+	var homes []address.Prefix
+	for _, prefix := range prefixes {
+		setup.Sections, homes = append(setup.Sections, Section{Prefix(prefix), seats}), append(homes, Prefix(prefix))
+	}
+	s := openStricken(t, setup, homes)
+	s.exchange(Deadline)
+	s.Run(2 * time.Minute) // so that a root has that mail
+	s.exchange(Deadline)
+	return s
+}
+
+func strickenSetup(params chain.Params, anchors []int) Setup {
 	params.Renewal, params.Lifetime = 100*time.Second, 10*time.Minute
 	params.Grace, params.Skew = 15*time.Second, 5*time.Second
-	setup := Setup{
+	return Setup{
 		Seed: 1, Params: params, Anchors: 4, Links: 1, Resend: true, untimed: true, anchorAt: anchors,
 		Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond,
 	}
-	for _, prefix := range prefixes {
-		setup.Sections = append(setup.Sections, Section{Prefix(prefix), seats})
-	}
+}
+
+// openStricken starts a network, with an application under each of some prefixes.
+func openStricken(t *testing.T, setup Setup, homes []address.Prefix) *stricken {
 	s := &stricken{World: New(setup), t: t}
-	for _, prefix := range prefixes {
-		s.NewApp(Prefix(prefix))
+	for _, home := range homes {
+		s.NewApp(home)
 	}
 	for i, app := range s.apps {
 		s.streams = append(s.streams, app.Open(s.apps[(i+1)%len(s.apps)]), app.Open(app))
 	}
 	s.Run(3 * time.Second)
-	s.exchange(Deadline)
-	s.Run(2 * time.Minute) // so that a root has that mail
-	s.exchange(Deadline)
 	return s
 }
 

@@ -12,10 +12,16 @@ type Survey struct{ order.Question }
 type Surveyed struct{ order.Answer }
 
 // Rescue hands over entries of a rescue order. The event is Done or Refused.
-type Rescue struct{ Entries []order.Entry }
+type Rescue struct {
+	Entries []order.Entry
+	Page    *order.Page // for an anchor to show to the other operators
+}
 
 // Code implements the canonical encoding.
-func (r *Rescue) Code(c *wire.Coder) { wire.List(c, &r.Entries, order.MaxEntries) }
+func (r *Rescue) Code(c *wire.Coder) {
+	wire.List(c, &r.Entries, order.MaxEntries)
+	wire.Optional(c, &r.Page)
+}
 
 func (Survey) request() {}
 func (Rescue) request() {}

@@ -23,6 +23,9 @@ func (r *Rescue) Survey(id call.ID, q call.Survey) {
 	if q.Describe != nil {
 		answer.Description = r.describe(*q.Describe, q.Since)
 	}
+	if q.Page != nil {
+		answer.Page = r.board[*q.Page]
+	}
 	answer.Signature = r.env.Sign(answer.Digest(r.env.Net, q.Nonce))
 	r.env.Reply(id, call.Surveyed{Answer: answer}, true)
 }

@@ -51,13 +51,14 @@ type Rescue struct {
 	petitioners map[chain.Ref]quorum.Seats // at an anchor, by entry: the survivors that want an early refounding
 	// neverLive has the statements for which this anchor first signed when their keys had already expired.
 	neverLive map[quorum.Hash]bool
+	board     board
 	timer     env.Timer
 	refounded time.Time // the last refounding of its section that has been logged
 }
 
 // New restores the part.
 func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory, m *membership.Membership) *Rescue {
-	r := &Rescue{env: e, atlas: a, trust: t, moves: moves, membership: m, started: e.Now}
+	r := &Rescue{env: e, atlas: a, trust: t, moves: moves, membership: m, started: e.Now, board: board{}}
 	r.petitioners, r.neverLive = map[chain.Ref]quorum.Seats{}, map[quorum.Hash]bool{}
 	if saved := new(order.Entry); kv.Load(e.Store, entryKey, saved) {
 		r.entry = saved
@@ -65,8 +66,14 @@ func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory,
 	return r
 }
 
-// Order takes entries from an operator.
+// Order takes entries from an operator, or a page of drafts.
 func (r *Rescue) Order(id call.ID, request call.Rescue) {
+	if request.Page != nil {
+		if err := r.board.post(r.env, request.Page); err != nil {
+			r.env.Refuse(id, err)
+			return
+		}
+	}
 	for i := range request.Entries {
 		entry := &request.Entries[i]
 		if r.atlas.Anchor() && entry.Instructs(r.env.Net, r.env.Now, r.env.Anchor.Public()) {

@@ -23,6 +23,8 @@ type Question struct {
 	// Describe also asks for a key, with a page of the steps to it from keys of generation Since or later.
 	Describe *chain.Ref
 	Since    uint64
+	// Page also asks an anchor for a page of its operator's drafts.
+	Page *PageName
 }
 
 // Code implements the canonical encoding.
@@ -31,6 +33,7 @@ func (q *Question) Code(c *wire.Coder) {
 	c.Bool(&q.Heads)
 	wire.Optional(c, &q.Describe)
 	c.Uint(&q.Since)
+	wire.Optional(c, &q.Page)
 }
 
 // Report is a node's word on how its section stands.
@@ -88,6 +91,7 @@ type Answer struct {
 	Heads       []chain.Ref
 	Live        []chain.Ref  // those of the heads that have not expired
 	Description *Description // nil if the node does not trust that key
+	Page        *Page
 }
 
 // Code implements the canonical encoding.
@@ -97,6 +101,7 @@ func (a *Answer) Code(c *wire.Coder) {
 	wire.List(c, &a.Heads, MaxHeads)
 	wire.List(c, &a.Live, MaxHeads)
 	wire.Optional(c, &a.Description)
+	wire.Optional(c, &a.Page)
 }
 
 // Digest returns what the node signs. It covers an anchor's heads, since any member may say where that anchor listens.

@@ -42,6 +42,7 @@ type Finding struct {
 	// Behind says that the trusted anchor holds only an expired key of the section.
 	Behind bool
 
+	heard     int         // members that have answered, and hold no later key
 	forgetful int         // members that have old or empty disks
 	decided   bool        // some member has decided on a successor of the expired key
 	waiters   []time.Time // when each of the members that wait has started
@@ -54,6 +55,11 @@ type Finding struct {
 func (f *Finding) Rescuable() bool {
 	return f.Cause != Stalled && f.Cause != Disputed && f.Cause != Silent
 }
+
+func (f *Finding) refounds() bool { return f.Cause == NoQuorum || f.Cause == StateLost }
+
+// mostForgot reports whether a quorum of the members are absent, or have old or empty disks.
+func (f *Finding) mostForgot() bool { return f.forgetful+f.Absent.Len() >= f.Roster.Quorum() }
 
 // Present is the number of members that are up.
 func (f *Finding) Present() int { return len(f.Roster) - f.Absent.Len() }
@@ -89,6 +95,7 @@ func (s *Survey) Findings(ctx context.Context, now time.Time) (stopped []*Findin
 func (s *Survey) find(ctx context.Context, now time.Time, key *key) *Finding {
 	f := &Finding{Trusted: key.Trusted, Absent: s.absent(key), census: key.census, root: key.Root}
 	f.Behind = s.behind(now, key)
+	f.heard = s.count(key.Key, func(r *order.Report) bool { return r.Key == key.Ref || r.Key.Generation < key.Generation })
 	f.forgetful = s.count(key.Key, func(r *order.Report) bool { return r.Forgot })
 	f.decided = s.under(key, func(r *order.Report) bool { return r.Decided != quorum.Hash{} }) > 0
 	for _, member := range key.Roster {
@@ -291,7 +298,7 @@ func (f *Finding) terms(n *chain.Network, issued time.Time, absent quorum.Seats)
 	if f.Cause == Untrusted {
 		terms.Absent = 0 // It evicts them by itself.
 	}
-	if f.Cause == NoQuorum || f.Cause == StateLost {
+	if f.refounds() {
 		terms.Next = &chain.Statement{
 			Parent: f.Ref.ID, Kind: chain.Refound, Birth: timer.Later(terms.Issued, f.Expiry(n)), Under: n.LatestID(),
 			Roots:    [2]quorum.Hash{f.root},
@@ -317,10 +324,9 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 	if f.Absent != 0 {
 		lostDisks += "; " + cutOff
 	}
-	mostForgot := f.forgetful+f.Absent.Len() >= f.Roster.Quorum()
 	switch f.Cause {
 	case Waiting:
-		if mostForgot {
+		if f.mostForgot() {
 			return up + ", but too many have old or empty disks", "goes on with what the members hold", lostDisks
 		}
 		return up + ", but some have restarted and wait for the rest", "ends the wait for the absent", cutOff
@@ -335,7 +341,7 @@ func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk stri
 		if risk = cutOff; f.Absent == 0 {
 			risk = "none, unless a quorum of its members has turned hostile since"
 		}
-		if mostForgot {
+		if f.mostForgot() {
 			risk = lostDisks
 		}
 		return up + ", but its key expired at " + expiry, "has the anchors confirm one successor of that key", risk

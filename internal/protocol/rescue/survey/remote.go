@@ -64,3 +64,10 @@ func (r Remote) Rescue(ctx context.Context, url string, entries []order.Entry) e
 		return node.Rescue(ctx, call.Rescue{Entries: entries})
 	})
 }
+
+// Post implements Nodes.
+func (r Remote) Post(ctx context.Context, url string, page *order.Page) error {
+	return r.call(ctx, url, func(ctx context.Context, node api.Remote) error {
+		return node.Rescue(ctx, call.Rescue{Page: page})
+	})
+}

@@ -25,6 +25,7 @@ var ErrNoAnchor = errors.New("that node is not an anchor")
 type Nodes interface {
 	Survey(ctx context.Context, api string, q order.Question) (order.Answer, error)
 	Rescue(ctx context.Context, api string, entries []order.Entry) error
+	Post(ctx context.Context, api string, page *order.Page) error
 	// AtOnce is how many calls may be under way together.
 	AtOnce() int
 	// Pause lets some time pass.

@@ -31,6 +31,8 @@ func newNetwork() *network {
 	return &network{Builder: b, key: b.Genesis()}
 }
 
+func (*network) Post(context.Context, string, *order.Page) error { return nil }
+
 func (*network) AtOnce() int { return 1 }
 
 func (*network) Pause(context.Context, time.Duration) {}
