@@ -89,3 +89,8 @@ The same nodes then passed on 25 machines, with all 97,277 messages: [the report
 | Largest node (MiB) | 68 | 90 | 80 |
 
 **A fault of the checker, found afterwards.** It left a claim's lift and gap out of what is signed, so it called a true receipt with either forged. `TestFullMachines/ForgersAndJoins` met one such receipt, which verifies now. The 62 on 500 machines came before there were lifts.
+
+## 260 machines
+
+**Question.** Standbys now put off their wide questions once their partners have taken their offers, and a half idle machine batches less. Does the healing now have a margin, and is the quiet p99 within 800 ms?
+Beyond 256 machines this network delays the first packet between two that have been silent. So 260 is the smallest run that shows what 1,000 will meet, and those can be afforded once.
