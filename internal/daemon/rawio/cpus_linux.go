@@ -57,7 +57,9 @@ func (c *CPUs) Times() (busy, own, all time.Duration) {
 // Close releases the accounts.
 func (c *CPUs) Close() error { return c.file.Close() }
 
-// sum counts what a hypervisor has withheld as busy. Work of low priority counts as idle if it gives way to this process.
+// sum leaves out the time that a hypervisor has withheld. Most of that is the wait of an idle core to be woken, and a
+// machine that is really rationed has no idle time left. Work of low priority counts as idle if it gives way to this
+// process.
 func (c *CPUs) sum(stat []byte) (busy, all time.Duration) {
 	const nice, idle, iowait, steal = 2, 4, 5, 8
 	for line := range bytes.Lines(stat) {
@@ -71,7 +73,7 @@ func (c *CPUs) sum(stat []byte) (busy, all time.Duration) {
 				break
 			}
 			n, _ := strconv.ParseInt(string(field), 10, 64)
-			if column == 0 && !c.allowed.IsSet(int(n)) || column > steal {
+			if column == 0 && !c.allowed.IsSet(int(n)) || column >= steal {
 				break
 			}
 			if column > 0 {

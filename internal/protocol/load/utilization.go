@@ -15,8 +15,10 @@ type Utilization uint8
 const Full Utilization = 100
 
 const (
-	// Up to ample there is CPU to spare. From scarce on, a machine of half the speed has little left for a handover.
-	ample, scarce Utilization = 20, 35
+	// Up to ample there is CPU to spare. From moderate on, a machine of half the speed has little left for a handover.
+	ample, moderate Utilization = 20, 35
+	// From scarce on, saving CPU comes before the slowest receipts. By scarcest the waits for that are at their longest.
+	scarce, scarcest Utilization = 60, 75
 	// A machine that is burdened, and leastExcess busier than the median, is no place for a leader.
 	burdened, leastExcess = 45, 12
 	// The excess is a mean over about so many readings, of up to mostExcess each. So one reading is never enough.
@@ -29,10 +31,10 @@ const (
 	// With CPU to spare a receipt may take promptTrips round trips to most of the section: one for each of two rounds,
 	// and one for the client. Beyond promptWait the members are spread so wide that one round counts only what it takes.
 	promptTrips, promptWait = 3, 500 * time.Millisecond
-	// When CPU is scarce it may take thriftyTrips, up to thriftyWait, which keeps nearly all receipts within a second.
-	thriftyTrips, thriftyWait = 5, 680 * time.Millisecond
-	// Busier machines miss that second anyway. By the time they are crowded, it may take crowdedTrips, up to crowdedWait.
-	crowdedTrips, crowdedWait = 7, time.Second
+	// At a moderate load it may take thriftyTrips, up to thriftyWait, which keeps nearly all receipts within 800 ms.
+	thriftyTrips, thriftyWait = 5, 600 * time.Millisecond
+	// Where CPU is scarce they miss that anyway, and a receipt may take up to longestTrips or longestTarget.
+	longestTrips, longestTarget = 7, time.Second
 )
 
 // Share returns the Utilization of something that was busy for part of a period.
@@ -86,9 +88,9 @@ func (g *Gauge) VotersUtilized(now time.Time, all []Utilization) {
 }
 
 // Thrift returns the part of a wait that is worth spending to save CPU: none while the median voter has ample, and all
-// once it is scarce.
+// once its load is moderate.
 func (g *Gauge) Thrift(now time.Time, wait time.Duration) time.Duration {
-	return g.ramp(now, ample, scarce, wait)
+	return g.ramp(now, ample, moderate, wait)
 }
 
 // ramp returns the part of a wait that the median voter has come from one utilization to another. A node that has
@@ -103,13 +105,13 @@ func (g *Gauge) ramp(now time.Time, from, to Utilization, wait time.Duration) ti
 }
 
 // Scarce reports whether saving CPU is worth a further round trip.
-func (g *Gauge) Scarce(now time.Time) bool { return g.Thrift(now, time.Second) >= time.Second/2 }
+func (g *Gauge) Scarce(now time.Time) bool { return g.ramp(now, scarce, scarcest, time.Second) > 0 }
 
 // Target returns how long a receipt may take, given the round trips to a quorum and to most members. A message waits
 // for a batch only for as long as its receipt would still meet that.
 func (g *Gauge) Target(now time.Time, toQuorum, toMost time.Duration) time.Duration {
 	prompt := min(promptTrips*toMost, max(promptWait, (promptTrips-1)*toMost+toQuorum))
 	thrifty := max(min(thriftyTrips*toMost, thriftyWait), prompt)
-	longest := max(min(crowdedTrips*toMost, crowdedWait), thrifty)
-	return prompt + g.Thrift(now, thrifty-prompt) + g.ramp(now, burdened, crowded, longest-thrifty)
+	longest := max(min(longestTrips*toMost, longestTarget), thrifty)
+	return prompt + g.Thrift(now, thrifty-prompt) + g.ramp(now, scarce, scarcest, longest-thrifty)
 }
