@@ -15,11 +15,13 @@ const (
 	heapBytes    = 21 << 20
 	heapGrowth   = 33
 	// A node that collects more often than every calmGap, by more than a newcomer's burst
-	// of collections, is short of CPU rather than memory. Over ramp more it gets the busy figures.
+	// of collections, is short of CPU rather than memory. Over ramp more its heap may grow to busyBytes,
+	// or to twice what is live less busyRebate. So a node keeps within 80 MiB while up to 24 are live,
+	// and one that holds far more does not spend its CPU on collecting.
 	calmGap     = 2 * time.Second
 	burst, ramp = 64, 32
-	busyGrowth  = 100
-	busyBytes   = 32 << 20
+	busyBytes   = 30 << 20
+	busyRebate  = 16 << 20
 	// gapShare of the goal, as a divisor, allows for the gaps between objects, which count toward the runtime's limit.
 	gapShare = 4
 	// The runtime never collects a heap smaller than this, scaled by its percentage.
@@ -73,6 +75,6 @@ func (p *pacer) goal(now time.Time, live int) int {
 	ahead := min(max(p.due.Sub(now), 0), (burst+ramp)*calmGap)
 	p.due = now.Add(ahead + calmGap)
 	busy := max(int(ahead/calmGap)-burst, 0)
-	calm, growth := min(live+garbageBytes, heapBytes), heapGrowth+(busyGrowth-heapGrowth)*busy/ramp
-	return max(calm+(busyBytes-calm)/ramp*busy, live+live/100*growth)
+	calm := max(min(live+garbageBytes, heapBytes), live+live/100*heapGrowth)
+	return calm + (max(calm, busyBytes, 2*live-busyRebate)-calm)/ramp*busy
 }

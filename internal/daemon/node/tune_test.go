@@ -19,8 +19,9 @@ func TestHeapKeepsToItsBudgetUnlessCollectingIsConstant(t *testing.T) {
 		{100, calmGap, 15, 21},
 		{100, calmGap, 30, 40},
 		{burst - 1, time.Millisecond, 5, 14},
-		{1000, time.Millisecond, 5, 32},
-		{1, time.Millisecond, 30, 60},
+		{1000, time.Millisecond, 5, 30},
+		{1, time.Millisecond, 22, 30},
+		{1, time.Millisecond, 50, 84},
 		{1, 2 * time.Minute, 5, 14},
 	} {
 		var goal int

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -129,35 +129,59 @@ func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 // encrypt passes frames through TLS into the socket, and flushes only when a chunk is full.
 // So it cannot block on less than a chunk.
 func (c *conn) encrypt(items []item) error {
-	buf := scratch.Get().(*[]byte)
-	defer release(buf)
-	if len(items) > 0 {
-		*buf = binary.BigEndian.AppendUint32(*buf, stamp(time.Now()))
+	if len(items) == 0 {
+		return nil
 	}
+	s := sealers.Get().(*sealer)
+	defer s.release()
+	s.conn = c
+	s.addWord(stamp(time.Now()))
 	for _, it := range items {
-		frame, header := it.data, uint32(len(it.data))|it.flag
-		*buf = binary.BigEndian.AppendUint32(*buf, header)
-		for len(*buf)+len(frame) > chunkBytes {
-			n := max(chunkBytes-len(*buf), 0)
-			*buf, frame = append(*buf, frame[:n]...), frame[n:]
-			if err := c.seal(*buf); err != nil {
-				return err
-			}
-			if err := c.socket.flush(); err != nil {
-				return err
-			}
-			*buf = (*buf)[:0]
-		}
-		*buf = append(*buf, frame...)
+		s.addWord(uint32(len(it.data)) | it.flag)
+		s.add(it.data)
 	}
-	return c.seal(*buf)
+	s.seal()
+	return s.err
 }
 
-func (c *conn) seal(plain []byte) error {
-	for record := range slices.Chunk(plain, recordBytes) {
-		if _, err := c.tls.Write(record); err != nil {
-			return err
+// sealer cuts the bytes of one write into TLS records. It does nothing after its first error.
+type sealer struct {
+	conn      *conn
+	record    [recordBytes]byte
+	filled    int // bytes of the record
+	unflushed int // bytes sealed since the last flush
+	err       error
+}
+
+var sealers = sync.Pool{New: func() any { return new(sealer) }}
+
+func (s *sealer) release() {
+	s.conn, s.filled, s.unflushed, s.err = nil, 0, 0, nil
+	sealers.Put(s)
+}
+
+func (s *sealer) addWord(word uint32) {
+	var bytes [headerBytes]byte
+	binary.BigEndian.PutUint32(bytes[:], word)
+	s.add(bytes[:])
+}
+
+func (s *sealer) add(data []byte) {
+	for len(data) > 0 && s.err == nil {
+		if s.filled == recordBytes {
+			s.seal()
 		}
+		if s.unflushed >= chunkBytes && s.err == nil {
+			s.unflushed, s.err = 0, s.conn.socket.flush()
+		}
+		n := copy(s.record[s.filled:], data)
+		s.filled, data = s.filled+n, data[n:]
 	}
-	return nil
+}
+
+func (s *sealer) seal() {
+	if s.err == nil {
+		_, s.err = s.conn.tls.Write(s.record[:s.filled])
+	}
+	s.filled, s.unflushed = 0, s.unflushed+s.filled
 }
