@@ -29,10 +29,42 @@ Its tunnel then had no priority, which is harsher than real machines proved to b
 | One more try before a list, and spares as signers | 102 | 18,704 | Collapsed at 30 s |
 | A frame's delay on its way counts as lag on a full machine | 104 | 18,462 | 8,600 frames a second at the full rate, and no mail late through all the faults |
 
-On real machines of one core, rounds fell from 310 a second to 122, and frames for a message from 51 to 30. With 800 ms the quiet p99 was over 1 s on poor machines of two cores, so the target is 680 ms, and more only beyond 45%.
+On real machines of one core, rounds fell from 310 a second to 122, and frames for a message from 51 to 30. With 800 ms the quiet p99 was over 1 s on poor machines of two cores, so the target became 680 ms, and more only beyond 45%. It has [since been lowered](#a-machine-that-is-half-idle).
 
 **The timestamps were taken out, and put back.** On real machines only one frame in 300 was held up unseen for 150 ms, and only at machines whose lag was high anyway. One real run without them held as well as any.
 But the simulator collapses without them, to 7 receipts a second, once packets alone fill one machine. They count only from 85%, since a fellow can feign a delay. A median over all fellows would need no such limit, but after an outage every connection delivers old frames at once.
+
+## A machine that is half idle
+
+On [100 machines](where-the-time-goes.md#on-100-machines) that were 51% busy, the rule aimed at 757 ms, and p99 was 1,049. A message's last batch uses up all its slack, so p99 is the target and whatever goes wrong after that.
+The largest such thing was a straggler: 90 ms of grace, and then a second round for the joint signature.
+
+The simulator ran 400 nodes at the stand-in's load for 70 s, without churn. Its machines had two cores for 100 nodes, 3 ms of jitter, a loss of 0.05% and 130 µs a packet, and were 36 to 40% busy.
+To stand for real machines, the old rule's second ramp began 15 points early. Each row is one run.
+
+| | p50 (ms) | p99 | CPU (ms) | Frames | Joint |
+|---|---|---|---|---|---|
+| The old rule | 670 | 949 | 27.9 | 30 | 98% |
+| The new one, with a target of 640 ms | 631 | 786 | 30.2 | 34 | 97% |
+| **With 600 ms** | 613 | 748 | 31.3 | 36 | 98% |
+
+**So 200 ms of p99 cost an eighth more CPU.** The aim of a machine that is 35% busy pulls the other way, and no rule meets both. These are the steps, on like machines with 110 µs a packet:
+
+| Each on top of the last | p99 (ms) | CPU (ms) |
+|---|---|---|
+| The old rule, at 36% | 912 | 27.7 |
+| The greater of slack and stretch, and not their sum | 912 | 27.7 |
+| A target of 600 ms, and not 680 | 894 | 29.7 |
+| A second round for a straggler only above 60%, and not from 28% | 770 | 29.7 |
+
+Three more parts were not measured by themselves.
+
+- **The second ramp** runs from 60% to 75%, and not from 45% to 70%.
+- **The hypervisor's share is left out** of both the busy time and the whole. On 100 machines it fell as the load rose, from 12% to 10%, so it is mostly the wait of an idle core to be woken. A machine that is rationed has no idle time, and still reads as full.
+- **The grace grows with the peak lag** only where CPU is scarce or work waits. One long wait would otherwise lengthen it for seconds.
+
+**It fails on fuller machines.** At 300 µs a packet, which the node pays itself, they were 51 to 58% busy on average and the slowest over 60%. The old rule's p99 was 1,028 and 1,170 ms, and the new one's 1,008.
+Halving the grace gave 988 and 1,414 there, so it stayed. `vm2` loses 0.4% of its packets, which alone gives a p99 of 770 to 800 ms on idle machines, and 91% of joint rounds where real ones now have 99%.
 
 ## The certificate under jitter
 
