@@ -101,3 +101,20 @@ In the last run one node of 190 passed 57. The connections and caches that were 
 - **We went too far first.** The rows of 53 and 54 let a large heap grow by only a quarter, and counted collections as quick only under a second apart, which a starved node's never are. In an overloaded hot section,
   twice side by side with the old collector, that delivered half as much. Such runs are erratic, but CPU is scarcer than memory, so both went back. Collecting then took 17% of that section's CPU against the old 18%, for 70 MiB against 81.
 - The later start of the store's growth was not measured at thousands of messages a second.
+
+## In a healing
+
+On [100 machines](the-climb.md) the largest node had 76 MiB through the loss, and 90 in the healing. To meet that on five cores, 130 real nodes were offered 220 messages a second, with a partition of 20 s and then a loss of 8%.
+That overloads them. The four largest were leaders, with 80 to 85 MiB and about 22 MiB live.
+
+| Live at their peaks | MiB each | What was done |
+|---|---|---|
+| The store: recent writes, its cache, and the batches for the log | 4.5 | Nothing. It never grew towards its busy size. |
+| The relay's ways back, for about 7,000 packets | 2.3 | Nothing. They go with the number of searches. |
+| Encoded proposals, on their way | 1.7 | Nothing |
+| Buffers of writes that wait for a slow peer | 1.6, and up to 3.7 | Plain bytes are now gathered for one TLS record, and not for a whole chunk. |
+| Receipts that are kept for repeats | 1.0 | Nothing |
+| The lab's record of followed messages | 0.9 | |
+
+So nothing large is live, and the peak was the collector's room: twice what is live, and a quarter more for gaps. A busy heap now grows to 30 MiB, or to twice what is live less 16.
+That leaves over 7 MiB for garbage at any size, and nearly the old share in a real overload. The largest node then had 76 MiB, in a run that shared its cores and was further behind.

@@ -63,6 +63,8 @@ Three more parts were not measured by themselves.
 - **The hypervisor's share is left out** of both the busy time and the whole. On 100 machines it fell as the load rose, from 12% to 10%, so it is mostly the wait of an idle core to be woken. A machine that is rationed has no idle time, and still reads as full.
 - **The grace grows with the peak lag** only where CPU is scarce or work waits. One long wait would otherwise lengthen it for seconds.
 
+Full machines are as they were. `make flat` had 45 and 198 receipts a second in its worst 30 s, against 42 and 205. At five seeds `make heal` had 0, 0, 170, 212 and 236 receipts in its first minute, against 0, 0, 57, 144 and 268, so it now takes the worst of three.
+
 **It fails on fuller machines.** At 300 µs a packet, which the node pays itself, they were 51 to 58% busy on average and the slowest over 60%. The old rule's p99 was 1,028 and 1,170 ms, and the new one's 1,008.
 Halving the grace gave 988 and 1,414 there, so it stayed. `vm2` loses 0.4% of its packets, which alone gives a p99 of 770 to 800 ms on idle machines, and 91% of joint rounds where real ones now have 99%.
 

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -118,11 +119,11 @@ func TestCoresArePlentyUntilTheirTime(t *testing.T) {
 }
 
 // healBacklog has about 950 messages pile up while their section has no quorum, on a machine that carries their rate with ease.
-func healBacklog(t *testing.T, cores float64) *report.Report {
+func healBacklog(t *testing.T, cores float64, draw int64) *report.Report {
 	t.Helper()
 	w, all := workloadtest.Shipped(t, "smoke"), 1.0
 	w.Nodes, w.Duration, w.Rate, w.Senders.Count, w.Recipients.Count = 50, 200, 5, 300, 300
-	w.Payload, w.Reading = w.Payload[:1], 0
+	w.Seed, w.Payload, w.Reading = w.Seed+draw, w.Payload[:1], 0
 	w.Faults = []workload.Fault{
 		{At: 20, Do: workload.Partition, Group: "a", Fraction: &all, Where: "0*"},
 		{At: 190, Do: workload.Heal, Group: "a"},
@@ -133,7 +134,7 @@ func healBacklog(t *testing.T, cores float64) *report.Report {
 // The backlog is more than the machine can carry in 30 s.
 func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
 	t.Parallel()
-	r := healBacklog(t, 0.25)
+	r := healBacklog(t, 0.25, 0)
 	late := r.ViolationCounts[judge.Late]
 	if delete(r.ViolationCounts, judge.Late); len(r.ViolationCounts) > 0 || r.Delivered != r.Sent {
 		t.Error("the backlog did not drain")
@@ -144,16 +145,20 @@ func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
 // The calls that wait cost more than all that the machine has. This is `make heal`.
 func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
 	t.Parallel()
-	r := healBacklog(t, 0.1)
-	if r.Delivered == 0 || r.ViolationCounts[judge.Broken] > 0 {
-		t.Error("the run went wrong")
-	}
-	if r.Delivered < r.Sent {
-		t.Errorf("GATE FAILED: %d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent)
-	}
-	var early int64
-	for _, moment := range r.Timeline[19:25] { // the minute after the healing
-		early += moment.Receipts
+	early := int64(math.MaxInt64)
+	for draw := range int64(3) { // two runs in five escape the stall by chance
+		r := healBacklog(t, 0.1, draw)
+		if r.Delivered == 0 || r.ViolationCounts[judge.Broken] > 0 {
+			t.Error("the run went wrong")
+		}
+		if r.Delivered < r.Sent {
+			t.Errorf("GATE FAILED: %d of %d messages had no receipt", r.Sent-r.Delivered, r.Sent)
+		}
+		var receipts int64
+		for _, moment := range r.Timeline[19:25] { // the minute after the healing
+			receipts += moment.Receipts
+		}
+		early = min(early, receipts)
 	}
 	knownbug.Expect(t, "CR1", "in the first minute", knownbug.If(early < 150, "GATE FAILED: %d messages had their receipts in the first minute", early))
 }
