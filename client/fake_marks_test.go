@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -130,6 +131,11 @@ func (b *box) top() (top mail.SignedRank) {
 		top = top.Join(mail.SignedRank{Rank: m.Rank, Hash: b.positions[i].Hash, Signature: m.Signature})
 	}
 	return top.Join(b.announced).Join(b.lift.SignedRank)
+}
+
+// isAnnounced reports whether a rank has come as an announcement, which even a member that is behind stores.
+func (w *world) isAnnounced(rank mail.SignedRank) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(w.boxes)), func(b *box) bool { return b.announced == rank })
 }
 
 // refutes reports whether a quorum's voters would refuse a message for its guess.

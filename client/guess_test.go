@@ -151,7 +151,7 @@ func (w *world) repeat(m mail.Message, text string, held bool) error {
 	w.Helper()
 	original := client.Original{
 		To: client.IdentityOf(bob()), Nonce: m.Stream.Nonce, After: m.After, Salt: m.Salt, ID: m.Position(w.chain.Network).Hash,
-		Held: held,
+		Rank: m.Rank, Held: held,
 	}
 	_, err := original.Repeat(w.within(time.Minute), w.connected(client.Config{Secret: alice()}), []byte(text))
 	return err

@@ -12,9 +12,9 @@ import (
 )
 
 // hidingRanks is what a member says that lacks or hides the sender's ranks. An honest one stores an announcement.
-func hidingRanks(honest bool) func(*call.Word) bool {
+func (w *world) hidingRanks(honest bool) func(*call.Word) bool {
 	return func(word *call.Word) bool {
-		if !honest || !mail.IsLift(word.Past.Top.Rank) {
+		if top := word.Past.Top; !honest || !mail.IsLift(top.Rank) && !w.isAnnounced(top) {
 			word.Past.Top = mail.SignedRank{}
 		}
 		return true
@@ -73,7 +73,7 @@ func TestClientsThatAreOpenTogether(t *testing.T) {
 					_, _ = w.record([]mail.Message{ahead})
 					w.boxes[other].delivered++
 					for i, n := range members[:4] {
-						n.says = hidingRanks(i >= 2)
+						n.says = w.hidingRanks(i >= 2)
 					}
 				})
 				w.send(slow, "3")

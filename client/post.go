@@ -159,6 +159,8 @@ func (p *post) adopt(part *Sending) *Sending {
 	s.current, s.digest = part.current, part.digest
 	if p.parts() == 1 {
 		s.Message, s.Position = part.Message, part.Position
+	} else if part.Number == p.first {
+		s.Message.Rank = part.Message.Rank
 	}
 	if part.Number == s.Number {
 		return s

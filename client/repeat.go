@@ -29,6 +29,9 @@ type Original struct {
 	After mail.Position // of the message before, which must have had its receipt
 	Salt  uint64
 	ID    quorum.Hash // zero for a letter of several parts
+	// Rank is that of the Sending's Message. If it is 0, the repeat assumes that the rank is at most the network's skew
+	// ahead of its own clock. It then goes so far ahead itself, which costs the identity's other clients a question each.
+	Rank uint64
 	// Held says that the signer had Config.Hold, and so has shown no node an unchecked rank. A repeat then never waits for
 	// the recipient to read. It is off by default, since a false claim can cost the letter its order with other clients'
 	// mail (journal/bugs/GU8.md).
@@ -107,8 +110,11 @@ func (o Original) repeat(
 			burst = append(burst, clientcore.Signed{Message: message, Position: after})
 		}
 		if last || len(burst) == repeatBurst {
-			opens := burst[0].Message.After == o.After // later parts are read behind the first in any case
-			delivery, err = sendAsBackup(ctx, c, burst, opens && !o.Held)
+			known := clientcore.Repeated{Rank: mail.Unranked} // later parts are read with the first in any case
+			if burst[0].Message.After == o.After {
+				known = clientcore.Repeated{Rank: o.Rank, Guessed: !o.Held}
+			}
+			delivery, err = sendAsBackup(ctx, c, burst, known)
 			burst = nil
 		}
 	}
@@ -117,21 +123,23 @@ func (o Original) repeat(
 
 // sendAsBackup waits for the receipt of the last of some messages, which follow each other.
 // A client of their own keeps the stream out of c's order, state and outcomes.
-func sendAsBackup(ctx context.Context, c *Client, messages []clientcore.Signed, guessed bool) (Delivery, error) {
+func sendAsBackup(
+	ctx context.Context, c *Client, messages []clientcore.Signed, known clientcore.Repeated,
+) (Delivery, error) {
 	backup, err := Open(Config{
 		Network: c.config.Network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, Log: noLog,
 	})
 	if err != nil {
 		return Delivery{}, err
 	}
-	delivery, err := restoreSigned(backup, messages, guessed).Delivered(ctx)
+	delivery, err := restoreSigned(backup, messages, known).Delivered(ctx)
 	return delivery, errors.Join(err, backup.Close())
 }
 
-func restoreSigned(c *Client, messages []clientcore.Signed, guessed bool) (last *Sending) {
+func restoreSigned(c *Client, messages []clientcore.Signed, known clientcore.Repeated) (last *Sending) {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
-	o := c.sender.addStream(c.driver.machine.RestoreSigned(&c.identity, messages, guessed))
+	o := c.sender.addStream(c.driver.machine.RestoreSigned(&c.identity, messages, known, time.Now()))
 	o.restored = true
 	last = o.queue[len(o.queue)-1]
 	c.driver.turn()

@@ -137,7 +137,7 @@ func (l Lift) UpTo(s *Stream, number uint64) Lift {
 	return l
 }
 
-// Announce signs the rank of a lift that a sender is about to make. It raises the sender's highest rank, but is the
+// Announce signs a rank that a sender is about to give a message. It raises the sender's highest rank, but is the
 // signature of no message.
 func Announce(n *chain.Network, sender *quorum.Secret, guess Position, rank uint64) SignedRank {
 	hash := n.Digest("lift", &guess)

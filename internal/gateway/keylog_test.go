@@ -279,8 +279,8 @@ func TestALogOfAnotherFormatIsRefused(t *testing.T) {
 	entries := []formerEntry{{Entry: keylog.Entry{Key: "invoice-17"}}}
 	format0 := wire.Join([]byte{1, 1}, wire.Func(func(c *wire.Coder) { wire.List(c, &entries, 1) }))
 	for want, payload := range map[string][]byte{
-		"have format 0, and this build reads 1 to 5; to begin a new log, start it with a higher --key-log": format0,
-		"have format 6, and this build reads 1 to 5":                                                       {0, 6, 1},
+		"have format 0, and this build reads 1 to 6; to begin a new log, start it with a higher --key-log": format0,
+		"have format 7, and this build reads 1 to 6":                                                       {0, 7, 1},
 	} {
 		withUser(t, 1<<20, func(u *user) {
 			letter, _ := u.log.writers[0].post(u.ctx, payload)

@@ -24,6 +24,7 @@ const recoveryTime = 10 * time.Second
 
 func placeOf(s *client.Sending, e *mail.Envelope) *keylog.Place {
 	p := &keylog.Place{Stream: s.Message.Stream.Nonce, After: s.Message.After.Hash, Position: s.Position}
+	p.Rank = s.Message.Rank
 	if p.IsFile() {
 		p.First = s.Message.Number()
 	}

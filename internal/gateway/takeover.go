@@ -17,7 +17,7 @@ import (
 )
 
 // A claim grants its key to one signed letter, which only a lost disk may have had. The claim has that letter's place,
-// salt and time, and a repeated post has its content. So any copy can sign the same letter again, as if it had been
+// salt, rank and time, and a repeated post has its content. So any copy can sign the same letter again, as if it had been
 // restored from a backup of that disk.
 
 // admitRepeat lets an attempt be submitted if the log has a claim for its message, and that is in turn. The log then
@@ -150,7 +150,7 @@ func repeat(
 	defer cancel()
 	at := claim.Place
 	original := client.Original{
-		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash, Held: true,
+		To: claim.To, Nonce: at.Stream, Salt: claim.Salt, ID: at.Position.Hash, Rank: at.Rank, Held: true,
 		After: mail.Position{Number: at.Number() - 1, Hash: at.After},
 	}
 	switch {

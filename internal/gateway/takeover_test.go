@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
@@ -38,6 +39,17 @@ func TestLostClaimsAreNextInTheOrderInWhichTheyWereMade(t *testing.T) {
 			u.forget(1)
 		}
 	})
+}
+
+func TestAClaimHasTheRankWithWhichItsLetterWasSaved(t *testing.T) {
+	for _, size := range []int{1, 3 * mail.PartSize} {
+		g, before := open(t, offline(t)), mail.RankAt(time.Now())
+		target := "http://localhost/v1/messages?wait=0&name=f&to=" + bob.String()
+		g.call("POST", target, strings.Repeat("a", size), "Idempotency-Key", "a")
+		if rank := placeOf(g.client.Pending()[0], nil).Rank; rank < before || !mail.FromClock(rank) {
+			t.Errorf("the claim of %d bytes has the rank %d", size, rank)
+		}
+	}
 }
 
 // No node answers, so the claim of "a" is repeated until the gateway closes.

@@ -1,4 +1,4 @@
-# KN16. Seven open bugs have no expected failure that CI runs
+# KN16. Six open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -17,7 +17,6 @@ State: open.
 | [HG99](HG99.md) | Not tried. It has shown only on real processes. |
 | [KN17](KN17.md) | Not tried. Each planted bug needs a build of its own. |
 | [US1](US1.md) | Not tried. It has shown in one seed, which a later change draws anew. |
-| [GU9](GU9.md) | Not tried. It has only been argued. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
 
 **Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.

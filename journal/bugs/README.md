@@ -10,8 +10,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [GU9](GU9.md): By argument only: if a letter is repeated, as a restored gateway does, and its signer's clock was fast, a hostile member that kept the first signature may have it read after the sender's later mail in other streams. Nothing is lost or repeated. (no test)
-
 ## Limits that can lose mail or answer wrongly
 
 These are not open, since [every attempt at a fix has failed](../impossible.md). Each has a test of the safest answer.
@@ -106,4 +104,4 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 ## In the tests
 
 - [KN17](KN17.md): Of about 800 planted bugs, the tests miss 21. (`make mutants`)
-- [KN16](KN16.md): Seven open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): Six open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

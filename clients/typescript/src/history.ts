@@ -39,9 +39,12 @@ export class History {
     return this.awaited?.has(recipient) === true;
   }
 
-  /** The lowest rank for a message that is ranked anew. It is no clock's, since readers would take that for the time of sending. */
-  get least(): bigint {
-    return rankAt(Date.now() - this.leeway) + 5n;
+  /**
+   * Returns the lowest rank for a message that is ranked anew, above some other. It is no clock's, since readers would take that for the time of sending.
+   * A recipient's first mail has no outbox in which to announce its rank. So it keeps below what any later mail takes.
+   */
+  least(above: bigint): bigint {
+    return rankAt(Date.now() - Math.floor(above > 0n ? this.leeway / 2 : this.leeway)) + 5n;
   }
 
   /** Returns the rank for now. While the clock is behind, ranks stand still. */
@@ -49,12 +52,10 @@ export class History {
     return (this.floor = greater(this.floor, rankAt(Date.now())));
   }
 
-  /** Returns the lowest odd rank that follows one and is at least another, and puts all further ranks above that. */
-  follow(above: bigint, least = this.least): bigint {
-    const rank = greater(above + 1n, least) | 1n;
+  /** Puts all further ranks above one. */
+  follow(rank: bigint): void {
     this.floor = greater(this.floor, stepAbove(rank));
     this.tick();
-    return rank;
   }
 
   /** Says whether a rank is the identity's own, or is none. */

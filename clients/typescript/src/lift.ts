@@ -21,8 +21,8 @@ const [answerTime, callTime] = [2_000, 15_000];
 /** A guess, and the ranks that bear on its lift. */
 export interface Refused extends Place {
   rank: bigint;
-  /** The rank to follow if no other is as high. It is above `rank` if that is days old. */
-  least: bigint;
+  /** Returns the rank to follow if another is not as high. It is above `rank` if that is days old. */
+  least: (above: bigint) => bigint;
   /** The highest that a quorum has given for the sender's other mail. */
   above: bigint;
 }
@@ -43,19 +43,22 @@ export async function secondRanks(section: Section, identity: Identity, guess: R
     if (position.number >= number) return ranks;
     if (lift) return undefined;
   }
-  if (!(await announce(section, identity, guess, liftAbove(greater(above, guess.least)).lift, limits))) above = 0n;
+  let { lift, raised } = liftAbove(greater(above, guess.least(above)));
+  if (!(await announce(section, identity, guess, lift, guess.least(0n) - 1n, limits))) {
+    above = 0n;
+    ({ lift, raised } = liftAbove(guess.least(0n)));
+  }
   if (inOrder(guess.rank)) return ranks.map(confirm);
   if ((await askDestination(section, identity, guess.stream, number)).position.number > 0n) return ranks;
-  const { lift, raised } = liftAbove(greater(above, guess.least));
   return [lift, ...ranks.slice(1).map((rank) => (votersCheck(rank) && !inOrder(rank) ? greater(rank, raised) : confirm(rank)))];
 }
 
-/** Has a quorum store a rank. It resolves with false if a quorum knows of no rank to follow, which was then a liar's. */
-async function announce(section: Section, identity: Identity, guess: Refused, rank: bigint, limits: Limits): Promise<boolean> {
+/** Has a quorum store the rank that a message is about to get. It resolves with false if a quorum knows of no rank to follow, which was then a liar's. */
+export async function announce(section: Section, identity: Identity, message: Place, rank: bigint, floor: bigint, limits: Limits, signal?: AbortSignal): Promise<boolean> {
   const { network, closed } = section.around;
-  const hash = digest(network.id, "lift", Position, guess.position);
+  const hash = digest(network.id, "lift", Position, message.position);
   const announces = { rank, hash, signature: identity.sign(messageDigest(network.id, { number: 0n, hash }, rank)) };
-  const topic = { box: "outbox" as const, streams: [guess.stream], floor: guess.least - 1n, device: onlyDevice, acks: [], announces };
+  const topic = { box: "outbox" as const, streams: [message.stream], floor, device: onlyDevice, acks: [], announces };
   const stored = await canvass(section, identity, topic, (roster) => {
     const [storing, lower] = [new Set<Hex>(), new Set<Hex>()];
     return (from, { past: { top } }) => {
@@ -64,7 +67,7 @@ async function announce(section: Section, identity: Identity, guess: Refused, ra
       if (lower.size >= quorum(roster)) return false;
       return storing.size >= quorum(roster) || undefined;
     };
-  }, undefined, limits);
+  }, signal, limits);
   closed.throwIfAborted();
   return stored === true;
 }

@@ -1,6 +1,7 @@
 // The order in which mail is handed out: docs/api.md, section 5.
 
 import { beyond, greater } from "./counts.js";
+import { partSize } from "./envelope.js";
 import { Handed } from "./handed.js";
 import { type Claim, type Place, type Position, start, type Stream, streamID, unsettled } from "./mail.js";
 import type { Deadline } from "./patience.js";
@@ -88,6 +89,10 @@ export class Order {
   /** Up to handedOut. */
   private readonly trails = new Map<Hex, Hex>();
   private readonly ranks = new WeakMap<Mail, bigint>();
+  /** The salts of those that a further part of the same file may follow. */
+  private readonly salts = new WeakMap<Mail, bigint>();
+  /** For each stream whose last message that was handed out is such, that salt. */
+  private readonly midFile = new Map<Hex, bigint>();
   /** How far the section says that some streams were acknowledged when this reading last asked. */
   readonly recalled = new Map<Hex, bigint>();
   /** The reading has stopped waiting for a quorum. */
@@ -243,13 +248,17 @@ export class Order {
     if (fresh && !this.recalled.has(streamID(stream))) this.recalled.set(streamID(stream), 0n);
   }
 
-  /** Takes a verified message, its rank and the sum of the streams beside it, and hands it out unless it must wait. */
-  *take(mail: Mail, rank = 0n, others = unsettled): Generator<Mail> {
+  /** Takes a verified message, its rank, the sum of the streams beside it and its salt, and hands it out unless it must wait. */
+  *take(mail: Mail, rank = 0n, others = unsettled, salt = 0n): Generator<Mail> {
     const { stream, position } = mail.place;
     const id = streamID(stream);
     this.turns.note(stream);
     this.ranks.set(mail, rank);
     if (!this.isDue(mail.place)) return;
+    if (salt > 0n && mail.data.length >= partSize) this.salts.set(mail, salt);
+    // A file's first part has its place, since a copy of the sender cannot know the ranks of the others.
+    const before = this.parked.get(id)?.at(-1)?.mail.at(-1);
+    if (salt === (before ? this.salts.get(before) : this.midFile.get(id))) rank = 0n;
     // Without a quorum nobody could undo the block.
     if (this.recalled.has(id) && this.screen.blocks(stream)) return this.screen.passOver(mail.place);
     // One that follows mail which was passed over is passed over too, or that would not be served again.
@@ -496,6 +505,8 @@ export class Order {
     const { repeat, lost, late } = this.turns.take(mail.place, this.ranks.get(mail) ?? 0n, had);
     const handed = { ...mail, missed, lost, late, unchecked };
     if (repeat) this.repeats.add(handed);
+    if (this.salts.has(mail)) this.midFile.set(id, this.salts.get(mail)!);
+    else this.midFile.delete(id);
     this.moveTo(id, position);
     this.handed.note(mail.place);
     return handed;

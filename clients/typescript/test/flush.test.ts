@@ -126,7 +126,7 @@ test("a message is ranked above any stream that may be forgotten", () => {
     const network = { founded: lastWritten - 2 * lifetime, lifetime };
     assert.ok(forgettable(network, "d000000100000000", Date.now()));
     assert.ok(!forgettable(network, "d000000200000000", lastWritten + 8 * lifetime));
-    assert.ok(new History(zeros, zeros, rankLeeway(network)).follow(0n) > 1024n * BigInt(lastWritten + lifetime));
+    assert.ok(new History(zeros, zeros, rankLeeway(network)).least(0n) > 1024n * BigInt(lastWritten + lifetime));
   }
 });
 

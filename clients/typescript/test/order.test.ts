@@ -7,6 +7,7 @@ import { type SignedRank, streamID, type Word } from "../src/mail.js";
 import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, type Store, verifyReceiptFile } from "../src/index.js";
 import { RefusedError } from "../src/api.js";
 import { isLift } from "../src/guess.js";
+import { History } from "../src/history.js";
 import { tallyAcknowledged, tallyPast } from "../src/marks.js";
 import { Order } from "../src/order.js";
 import { tallyCleared } from "../src/rankcheck.js";
@@ -93,6 +94,24 @@ test("a reader holds little of the mail that waits its turn", () => {
   assert.deepEqual(read, lengths.flatMap((length, rank) => Array.from({ length }, (_, at) => `${rank}.${at + 1}`)));
   assert.ok(taken - read.length >= read.length - (16 << 20) / data.length, "what it was not served again, it has held");
 });
+
+for (const firstIsRead of [false, true]) {
+  test(`a file is read by the rank of its first part, which ${firstIsRead ? "has been read" : "waits too"}`, () => {
+    const [order, read] = [new Order([]), [] as string[]];
+    const note = (all: Iterable<Mail>) => [...all].forEach(({ place }) => read.push(`${parseInt(place.stream.nonce, 16)}.${place.position.number}`));
+    const take = (nonce: number, number: bigint, rank: bigint) => {
+      order.recalled.set(streamID(streamOf(nonce)), 0n);
+      note(order.take({ data: new Uint8Array(32_000), place: { stream: streamOf(nonce), position: { number, hash: zeros } } } as Mail, rank, undefined, BigInt(nonce)));
+    };
+    const drain = () => (order.age(), note(order.drained()));
+    take(1, 1n, 10n);
+    if (firstIsRead) drain();
+    take(2, 1n, 20n);
+    take(1, 2n, 30n);
+    drain();
+    assert.deepEqual(read, ["1.1", "1.2", "2.1"]);
+  });
+}
 
 test("a stream's flights wait for what a member has left out, also beyond what a reader holds", () => {
   for (const size of [1, 5 << 20]) {
@@ -472,10 +491,21 @@ describe("across restarts", { timeout: 600_000 }, () => {
     const { history } = [...(sender as any).outboxes.values()][0].terms;
     const ago = (hours: number) => 1024n * BigInt(Date.now() - hours * 3_600_000);
     t.mock.method(history, "tick", () => ago(100));
-    const follow = t.mock.method(history, "follow");
-    await sender.send(`${bob}`, "late");
-    assert.ok(follow.mock.calls.some(({ result }: { result: bigint }) => result > ago(2)));
+    assert.ok((await sender.send(`${bob}`, "late")).receipt.attestation.claim.lift!.rank > ago(2));
     assert.deepEqual((await drain(await open(t, bob))).map(text), ["late"]);
+  });
+
+  test("a rank that a copy could not foresee is announced before any member sees its message", async (t) => {
+    const [alice, to, [store, copy]] = [new Identity(), `${new Identity()}`, copiedAt(1)];
+    await (await open(t, alice, { store })).send(to, "1");
+    const [lost, ahead, { fetch }] = [await open(t, alice, { store: copy }), 1024n * BigInt(Date.now() + 60_000) + 5n, globalThis];
+    await lost.flush();
+    t.mock.method(History.prototype, "least", () => ahead);
+    t.mock.method(globalThis, "fetch", (url: string, request: RequestInit) =>
+      url.endsWith("/Send") ? (void lost.close(), Promise.reject(new Error("a liar keeps it"))) : fetch(url, request));
+    await assert.rejects(lost.send(to, "2"));
+    t.mock.restoreAll();
+    assert.ok((await (await open(t, alice)).send(to, "3")).receipt.attestation.claim.lift!.rank > ahead);
   });
 
   test("a copy gets the receipt of a message that it never ranked", async (t) => {

@@ -57,6 +57,21 @@ func orderMutants() []mutant {
 			client("ARepeatLetsNoGuess"), "read .*, want",
 		},
 		{
+			"order: a repeat ignores its letter's rank",
+			"internal/protocol/clientcore/repeat.go", "return r.Rank", "return 0",
+			inPackage("lab/sim", "ARepeatedLetterIsRead"), "before",
+		},
+		{
+			"order: a rank that was asked for is not announced",
+			rank, "if above == 0 || foreseen &&", "if true || foreseen &&",
+			client("ARankThatWasAskedFor"), "a copy would follow",
+		},
+		{
+			"order: a file's later parts are read by their own ranks",
+			order, "return salt != 0 &&", "return false && salt != 0 &&",
+			client("TheRankOfItsFirstPart"), "the reader gets",
+		},
+		{
 			"order: a member copies a guess without its lift",
 			"internal/protocol/repair/evidence.go", " || !w.to.Lift.Covers(a.Lift)", "",
 			inPackage("protocol/core", "TestLift/CannotBeLeftOut"), "without its lift",

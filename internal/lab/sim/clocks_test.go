@@ -21,6 +21,9 @@ type understaters struct {
 	w      *World
 	lowest map[quorum.Hash]mail.Message
 	muted  mail.Stream
+	// keeps has each message kept from the section, and served in place of any other signature.
+	keeps bool
+	kept  map[quorum.Hash]mail.Message
 }
 
 type understater struct {
@@ -30,7 +33,7 @@ type understater struct {
 
 // understate makes every running node one. A client must take nothing on a member's word.
 func (c *crowd) understate() *understaters {
-	all := &understaters{w: c.World, lowest: map[quorum.Hash]mail.Message{}}
+	all := &understaters{w: c.World, lowest: map[quorum.Hash]mail.Message{}, kept: map[quorum.Hash]mail.Message{}}
 	for _, n := range c.Nodes() {
 		n.machine = understater{n.machine, all}
 	}
@@ -53,8 +56,13 @@ func (u understater) Step(now time.Time, in core.Input) {
 		if old, seen := u.lowest[hash]; !seen || m.Rank < old.Rank {
 			u.lowest[hash] = m
 		}
+		if u.keeps {
+			u.kept[hash] = m
+		}
 	}
-	u.Machine.Step(now, in)
+	if !u.keeps || len(send.Messages) == 0 {
+		u.Machine.Step(now, in)
+	}
 }
 
 func (u understater) Flush(now time.Time) core.Effects {
@@ -72,8 +80,11 @@ func (u understater) Flush(now time.Time) core.Effects {
 		for j := range served.Runs {
 			messages := slices.Clone(served.Runs[j].Messages)
 			for k := range messages {
-				if low, seen := u.lowest[messages[k].Position(u.w.Network).Hash]; seen {
-					messages[k].Rank, messages[k].Signature = low.Rank, low.Signature
+				hash := messages[k].Position(u.w.Network).Hash
+				for _, seen := range []map[quorum.Hash]mail.Message{u.lowest, u.kept} {
+					if other, ok := seen[hash]; ok {
+						messages[k].Rank, messages[k].Signature = other.Rank, other.Signature
+					}
 				}
 			}
 			served.Runs[j].Messages = messages
@@ -216,6 +227,7 @@ func TestASequelsReaderTakesNoBareGuess(t *testing.T) {
 // repeat has a device sign another client's notes again, as client.Original does with a letter's parts.
 func (l *life) repeat(parts []clientcore.Signed) {
 	var notes []*note
+	known := clientcore.Repeated{Rank: parts[0].Message.Rank, Guessed: true}
 	for i := range parts {
 		rank := mail.RankAt(time.Time{}) | 1
 		if i == 0 {
@@ -224,7 +236,7 @@ func (l *life) repeat(parts []clientcore.Signed) {
 		parts[i].Message.SetRank(l.w.Network, l.secret, rank)
 		notes = append(notes, l.w.people.noteIn(&parts[i].Message))
 	}
-	o := l.open(l.machine.RestoreSigned(&l.identity, parts, true))
+	o := l.open(l.machine.RestoreSigned(&l.identity, parts, known, l.w.Now()))
 	o.queue, o.restored = notes, true
 	l.queueTurn()
 }
@@ -268,6 +280,37 @@ func TestARepeatBehindALift(t *testing.T) {
 			if c.Run(10 * time.Second); letter.allRead {
 				c.awaitReceipts()
 			}
+			c.settle()
+		})
+	}
+}
+
+// A member keeps the only signature of a client with a fast clock, which is then lost. Another repeats the letter.
+func TestARepeatedLetterIsReadBeforeLaterMail(t *testing.T) {
+	t.Parallel()
+	for name, earlier := range map[string]int{"TheRecipientsFirst": 0, "AfterOtherMail": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 0, 5, "0", "1")
+			devices, reader := c.clocks(time.Minute, 0, 0)
+			fast, repeater, third := devices[0], devices[1].life, devices[2].life
+			liars := c.understate()
+			for range earlier {
+				third.write(reader.person, 100)
+				c.awaitReceipts()
+			}
+			empty := fast.dir.clone()
+			liars.keeps = true
+			fast.life.write(reader.person, 100)
+			c.Await("its signature", time.Second, func() bool { return len(liars.kept) > 0 })
+			pending := fast.life.streams[reader.address].core.Pending()
+			fast.restart("lost", empty, false)
+			c.Run(time.Second)
+			liars.keeps = false
+			repeater.repeat(pending)
+			c.awaitReceipts()
+			third.write(reader.person, 100)
+			c.awaitReceipts()
 			c.settle()
 		})
 	}

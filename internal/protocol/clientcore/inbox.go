@@ -29,6 +29,7 @@ type cursor struct {
 	reminded       bool          // a member had not heard of acked, so the others may not have either
 	contested      bool          // members may hold a rival of what has been yielded
 	rank           uint64        // the highest that has been yielded
+	partSalt       uint64        // of the last that has been yielded
 	trail          trail         // up to yielded
 	forsaken       trail         // of letters that were yielded, and whose rivals have been recorded
 	parted         mail.Position // is the last position before those
@@ -126,6 +127,7 @@ func (in *inbox) advance(letter *Signed) (missed uint64, fresh bool) {
 		return 0, false
 	}
 	at.trail, at.rank = at.trail.extended(at.yielded.Number, letter.Position), max(at.rank, letter.Message.Rank)
+	at.partSalt = partSalt(letter)
 	missed, at.yielded = letter.Position.Number-at.yielded.Number-1, letter.Position
 	if missed > 0 {
 		at.skips = append(at.skips, Skip{letter.Message.After.Number - missed, letter.Message.After.Number})

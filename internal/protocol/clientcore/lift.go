@@ -7,7 +7,6 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/mail"
-	"github.com/lanternet/lanternet/quorum"
 )
 
 // A guess that is refused is signed again, along with the guesses behind it (mail/lift.go). If rank.go finds no rank as
@@ -26,7 +25,6 @@ type lift struct {
 	guess    mail.Position
 	covered  uint64 // the last message that was submitted before the section was asked
 	above    uint64 // the highest rank of the sender's other mail
-	least    uint64 // the rank to follow, if no other is as high
 	second   bool   // an earlier message has a lift, which a further one would displace
 	question *scope // to the destination
 	called   []*member
@@ -35,11 +33,8 @@ type lift struct {
 // startLift goes on once a quorum has given the highest rank of the sender's other mail.
 func (s *Stream) startLift(above, covered uint64) {
 	rank := s.queue[0].Message.Rank
-	l := &lift{Stream: s, scope: new(scope), guess: s.queue[0].Position, covered: covered, above: above, least: rank}
+	l := &lift{Stream: s, scope: new(scope), guess: s.queue[0].Position, covered: covered, above: above}
 	s.ranking, s.trouble = l.scope, errUnlifted
-	if rank == mail.Unranked || s.m.stale(rank) {
-		l.least = s.m.leastRank()
-	}
 	if s.m.rollbacks > 0 || s.m.trust.awaitsHandIn() != nil {
 		l.above = max(above, s.identity.history.tick(s.m.now)) // mail that the section has lost may yet return
 	}
@@ -71,7 +66,7 @@ func (l *lift) follow() {
 		l.end()
 		return
 	}
-	l.announce(max(l.above, l.least))
+	l.announce(max(l.above, l.least(l.above)))
 }
 
 // signIfAbsent signs a lift above a rank once the destination lacks the message.
@@ -79,36 +74,30 @@ func (l *lift) signIfAbsent(above uint64) {
 	l.askDestination(l.guess.Number, func(*verified) { l.sign(above) })
 }
 
-// announce has a quorum store the rank of a lift. Members without an outbox of the pair store nothing. If they are a quorum, the
-// rank to follow was a liar's.
+// announce has a quorum store the rank of a lift.
 func (l *lift) announce(above uint64) {
-	m := l.m
 	rank, _ := mail.LiftAbove(above)
-	question := call.Question{Box: mail.Outbox, Streams: []mail.Stream{l.name}, Floor: l.least - 1}
-	question.Announces = mail.Announce(m.network, l.identity.Secret, l.guess, rank)
-	var stored, lower quorum.Seats
-	var needless bool
-	m.quorumRead(l.scope, l.identity, question, func(roster quorum.Roster) tally {
-		stored, lower = 0, 0
-		return func(from quorum.PublicKey, word *call.Word) bool {
-			if top := word.Past.Top.Rank; top >= rank {
-				stored = stored.With(roster.Seat(from))
-			} else if top == 0 {
-				lower = lower.With(roster.Seat(from))
-			}
-			needless = lower.Len() >= roster.Quorum()
-			return needless || stored.Len() >= roster.Quorum()
-		}
-	}, func() {
-		l.identity.history.raise(rank)
-		if !needless {
+	announcement{l.Stream, l.guess, rank, l.least(0) - 1}.make(l.scope, func(stored bool) {
+		if stored {
 			l.signIfAbsent(above)
 		} else if l.above = 0; l.inOrder(l.queue[0].Message.Rank) {
 			l.sign(0)
 		} else {
-			l.signIfAbsent(l.least)
+			l.signIfAbsent(l.least(0))
 		}
-	}).ranks = l.Stream
+	})
+}
+
+// least returns the rank to follow, if no other is as high. A repeat follows the rank that its signer may have shown.
+func (l *lift) least(above uint64) uint64 {
+	switch rank := l.queue[0].Message.Rank; {
+	case rank == mail.Unranked:
+		return max(l.m.leastRank(above), l.floor)
+	case l.m.stale(rank):
+		return l.m.leastRank(above)
+	default:
+		return rank
+	}
 }
 
 // askDestination has one member after another fetch the receipt for a number, or the claim that it is absent.

@@ -69,6 +69,19 @@ func TestAClaimOfFormat4KeepsItsPlace(t *testing.T) {
 	}
 }
 
+func TestAClaimHasARankFromFormat6On(t *testing.T) {
+	for _, origin := range []Origin{{}, {Order: 3}} {
+		for format, rank := range map[byte]uint64{5: 0, 6: 1 << 50} {
+			at := Place{Position: mail.Position{Number: 1}, Rank: rank, Origin: origin}
+			page := &Page{Kind: Whole, Contents: Contents{Entries: []Entry{{Key: "a", Place: &at}}}}
+			read, err := DecodePage(wire.Join([]byte{0, format}, page.in(format)))
+			if err != nil || *read.Entries[0].Place != at {
+				t.Errorf("format %d gives %+v, %v", format, read, err)
+			}
+		}
+	}
+}
+
 // A simulator can replay a replica only if no order of a map shows in what that writes.
 func TestTheSamePagesInAnyOrderGiveTheSameContents(t *testing.T) {
 	var pages []Page

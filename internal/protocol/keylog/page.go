@@ -17,8 +17,8 @@ import (
 const (
 	// logFormat follows a zero byte at the start of each page. No page of format 1 starts with that byte.
 	// Format 2 lacks the places of claims. Up to format 3 a log has no spare writers, and an opening no Known.
-	// Up to format 4 a claim has no origin, and a page no marks of answers.
-	firstMarked, firstWithKnown, firstWithAnswers, logFormat = 2, 4, 5, 5
+	// Up to format 4 a claim has no origin, and a page no marks of answers. Up to format 5 a claim has no rank.
+	firstMarked, firstWithKnown, firstWithAnswers, logFormat = 2, 4, 5, 6
 	// PageRoom is what a page has for its contents. The rest is ample for its other fields, and the encryption.
 	PageRoom = mail.MaxPayload - 116
 )
@@ -77,7 +77,7 @@ func (e *Entry) Code(c *wire.Coder) {
 	c.Uint(&e.Salt)
 	c.Fixed(e.To[:])
 	e.Digest.Code(c)
-	const hasReceipt, hasPlace, hasOrigin = 1, 2, 3
+	const hasReceipt, hasPlace, hasOrigin, hasRank = 1, 2, 3, 2 // the last is added to one of the two before it
 	var rest uint8
 	switch {
 	case e.Receipt != nil:
@@ -87,17 +87,24 @@ func (e *Entry) Code(c *wire.Coder) {
 	case e.Place != nil:
 		rest = hasPlace
 	}
-	wire.Small(c, &rest, hasOrigin)
-	switch rest {
-	case hasReceipt:
+	if rest >= hasPlace && e.Place.Rank > 0 {
+		rest += hasRank
+	}
+	wire.Small(c, &rest, hasOrigin+hasRank)
+	if rest == hasReceipt {
 		e.Receipt = cmp.Or(e.Receipt, new(Receipt))
 		e.Receipt.Code(c)
-	case hasPlace, hasOrigin:
+	}
+	if rest >= hasPlace {
 		e.Place = cmp.Or(e.Place, new(Place))
 		e.Place.Code(c)
 	}
-	if rest == hasOrigin {
+	if rest == hasOrigin || rest == hasOrigin+hasRank {
 		e.Place.Origin.Code(c)
+	}
+	if rest > hasOrigin {
+		c.Uint(&e.Place.Rank)
+		c.Require(e.Place.Rank > 0, "the claim's rank is misspelt")
 	}
 }
 

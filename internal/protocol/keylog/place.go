@@ -13,6 +13,7 @@ type Place struct {
 	Stream   [8]byte     // its nonce
 	After    quorum.Hash // of the position before
 	Position mail.Position
+	Rank     uint64 // with which it was saved, or zero if the claim was first written before format 6
 	Origin
 }
 
@@ -31,7 +32,7 @@ func (o *Origin) Code(c *wire.Coder) {
 	c.Uint(&o.Order)
 }
 
-// Code implements the canonical encoding, but for the origin.
+// Code implements the canonical encoding, but for the origin and the rank.
 func (p *Place) Code(c *wire.Coder) {
 	c.Fixed(p.Stream[:])
 	p.After.Code(c)
