@@ -294,6 +294,9 @@ func (e *encodings) addLift(b *chaintest.Builder, stream mail.Stream, after mail
 	e.add("a guess that follows it", "Message", &follower, follower.Signs(n, next))
 	follower.SetRank(n, alice, raised)
 	e.add("the follower, raised", "Message", &follower, follower.Signs(n, next))
+	gapped := lifted
+	gapped.Position, gapped.Crowded, gapped.Gap = next, true, mail.Gap{First: 1, Last: 2}
+	e.add("that tells its sender of a gap", "Claim", &gapped, n.Digest("claim", &gapped))
 	lifted.Stream = stream.Sequel(position)
 	lifted.Position = lifted.Stream.OwnPosition(next)
 	e.add("of a sequel behind that lift", "Claim", &lifted, n.Digest("claim", &lifted))
@@ -312,7 +315,15 @@ func malformed() []value {
 		claim := wire.Encode(&mail.Claim{Box: mail.Inbox, Position: mail.Position{Number: 1}})
 		return slices.Concat(claim[:len(claim)-2], blob{2, byte(number), byte(rank)}, make(blob, 5*32), blob{0})
 	}
+	gap := func(first, last byte) []byte {
+		claim := wire.Encode(&mail.Claim{Box: mail.Inbox, Position: mail.Position{Number: 3}})
+		return append(claim[:len(claim)-1], 2, first, last)
+	}
+	sequel := slices.Concat(blob{1}, hash, hash, blob("\xffsequel\xff"), hash[:8], blob{0}, hash, blob{1}, hash, blob{0, 0})
 	return []value{
+		{Name: "a gap from message 0", Type: "Claim", Bytes: gap(0, 1)},
+		{Name: "a gap that ends before it begins", Type: "Claim", Bytes: gap(2, 1)},
+		{Name: "a sequel whose base is 0", Type: "Claim", Bytes: sequel},
 		{Name: "a lift beyond its position", Type: "Claim", Bytes: lifting(2, 2)},
 		{Name: "a lift of no message", Type: "Claim", Bytes: lifting(0, 2)},
 		{Name: "a lift with an odd rank", Type: "Claim", Bytes: lifting(1, 3)},

@@ -56,7 +56,8 @@ func (c *calls) take(e *Event) {
 func (c *calls) claim(e *Event) (spec.Attestation, bool) {
 	if all := e.Run.Messages; e.Detail == Salvage && len(all) > 0 { // It has none, and ends at its last message.
 		last, ok := decode(c.Verdict, Authentic, e, all[len(all)-1], (*spec.Decoder).Message)
-		return spec.Attestation{Stream: last.Stream, Position: c.network.Position(last.Digested())}, ok
+		claim := spec.Claim{Stream: last.Stream, Position: c.network.Position(last.Digested())}
+		return spec.Attestation{Claim: claim}, ok
 	}
 	a, ok := decode(c.Verdict, Genuine, e, e.Run.Attestation, (*spec.Decoder).Attestation)
 	if e.Unproved || e.Detail == Audit && c.Graph.Keys[a.Key.ID] == nil {

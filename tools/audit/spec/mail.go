@@ -13,13 +13,31 @@ import (
 type Stream struct {
 	Sender, Recipient Hash
 	Nonce             [8]byte
+	Base              Position `json:",omitzero"` // of a sequel: where the gap ends
 }
 
+const sequelMark = "\xffsequel\xff"
+
 // Stream reads the name of a stream.
-func (d *Decoder) Stream() Stream { return Stream{d.Hash(), d.Hash(), [8]byte(d.take(8))} }
+func (d *Decoder) Stream() Stream { return d.nonce(Stream{Sender: d.Hash(), Recipient: d.Hash()}) }
+
+func (d *Decoder) nonce(s Stream) Stream {
+	if s.Nonce = [8]byte(d.take(8)); string(s.Nonce[:]) == sequelMark {
+		s.Nonce, s.Base = [8]byte(d.take(8)), d.position()
+		d.need(s.Base.Number > 0, "sequel")
+	}
+	return s
+}
 
 // Encode is the inverse of Decoder.Stream.
-func (s Stream) Encode() []byte { return cat(s.Sender[:], s.Recipient[:], s.Nonce[:]) }
+func (s Stream) Encode() []byte { return cat(s.Sender[:], s.Recipient[:], s.encodeNonce()) }
+
+func (s Stream) encodeNonce() []byte {
+	if s.Base.Number == 0 {
+		return s.Nonce[:]
+	}
+	return cat([]byte(sequelMark), s.Nonce[:], s.Base.Encode())
+}
 
 // Position is a place in a stream. Its hash fixes all messages up to there.
 type Position struct {
@@ -34,8 +52,14 @@ func (p Position) Encode() []byte { return cat(Uint(p.Number), p.Hash[:]) }
 
 // Advance returns the position to which some content hashes lead from p.
 func (n *Network) Advance(s Stream, p Position, contents ...Hash) Position {
+	base := s.Base // a sequel's messages are hashed as their sender has them
+	s.Base = Position{}
 	for _, content := range contents {
-		p = Position{p.Number + 1, n.Digest("message", s.Encode(), p.Encode(), content[:])}
+		after := Position{base.Number + p.Number, p.Hash}
+		if p == (Position{}) {
+			after = base
+		}
+		p = Position{p.Number + 1, n.Digest("message", s.Encode(), after.Encode(), content[:])}
 	}
 	return p
 }
@@ -112,46 +136,61 @@ func (n *Network) Authentic(m Digested) bool {
 	return signed(m.Stream.Sender, digest, m.Signature)
 }
 
-// Attestation is a section's word that its outbox or inbox holds a stream up to a position.
-type Attestation struct {
+// Claim says that an outbox or inbox holds a stream up to a position.
+type Claim struct {
 	Inbox    bool
 	Stream   Stream
 	Position Position
 	Kept     bool // an outbox's word that the messages are accepted
-	Key      Ref
-	Cert     Certificate
+	// Lifted is the sender's number of the first message that is read with at least the rank Lift, or 0.
+	Lifted, Lift uint64
+	// An inbox has lost the earlier messages from FirstLost to LastLost, unless those are 0.
+	FirstLost, LastLost uint64
+	Digest              Hash
 
-	root        Hash
 	provisional bool
 }
 
-// othersFollow has the place of provisional in an outbox's claim that sums up the sender's other streams.
-const othersFollow = 2
+// moreFollows is added to a claim's flag if a lift, a gap or the sum of other streams comes next.
+const moreFollows = 2
 
-// liftFollows is added to a claim's first flag if it carries a lift.
-const liftFollows = 2
+// Claim reads a claim.
+func (d *Decoder) Claim() Claim {
+	all := d.rest
+	c := Claim{Inbox: d.bool(), Stream: d.Stream(), Position: d.position()}
+	flag := d.uint(moreFollows + 1)
+	c.Kept = flag%2 == 1 && !c.Inbox // or else full
+	if flag >= moreFollows {
+		c.Lifted, c.Lift = d.uint(c.Stream.Base.Number+c.Position.Number), d.uint(Unlimited)
+		d.need(c.Lifted > 0 && c.Lift%2 == 0 && c.Lift%256 != 0, "lift")
+		d.take(32 + 64 + 32 + 32) // its message's hash and signature, and what leads to that hash
+	}
+	switch flag = d.uint(moreFollows + 1); {
+	case flag < moreFollows:
+		c.provisional = flag == 1 && !c.Inbox // or else crowded
+	case c.Inbox:
+		c.FirstLost, c.LastLost = d.uint(Unlimited), d.uint(Unlimited)
+		d.need(0 < c.FirstLost && c.FirstLost <= c.LastLost, "gap")
+	default:
+		d.need(flag == moreFollows && d.uint(Unlimited) > 0, "sum of other streams")
+	}
+	c.Digest = d.network.Digest("claim", all[:len(all)-len(d.rest)])
+	return c
+}
+
+// Attestation is a claim that a section has signed.
+type Attestation struct {
+	Claim
+	Key  Ref
+	Cert Certificate
+
+	root Hash
+}
 
 // Attestation reads an attestation.
 func (d *Decoder) Attestation() Attestation {
-	all := d.rest
-	a := Attestation{Inbox: d.bool(), Stream: d.Stream(), Position: d.position()}
-	flags := d.uint(liftFollows + 1)
-	a.Kept = flags%2 == 1 && !a.Inbox // or else full
-	if flags >= liftFollows {
-		number, rank := d.uint(a.Position.Number), d.uint(Unlimited)
-		d.need(number > 0 && rank%2 == 0 && rank%256 != 0, "lift")
-		d.Hash()
-		d.take(64)
-		d.Hash()
-		d.Hash()
-	}
-	if mark := d.uint(othersFollow); mark == othersFollow {
-		d.need(!a.Inbox && d.uint(Unlimited) > 0, "sum of other streams")
-	} else {
-		a.provisional = mark == 1 && !a.Inbox // or else crowded
-	}
-	a.root = d.network.Digest("claim", all[:len(all)-len(d.rest)])
-	a.Key = d.Ref()
+	a := Attestation{Claim: d.Claim(), Key: d.Ref()}
+	a.root = a.Digest
 	for range d.uint(16) {
 		if left, h := d.bool(), d.Hash(); left {
 			a.root = d.network.Digest("branch", h[:], a.root[:])
@@ -240,7 +279,7 @@ type Seen map[Stream]uint64
 func (d *Decoder) Seen(recipient Hash) Seen {
 	seen := Seen{}
 	for range d.uint(32768) {
-		s := Stream{d.Hash(), recipient, [8]byte(d.take(8))}
+		s := d.nonce(Stream{Sender: d.Hash(), Recipient: recipient})
 		seen[s] = d.uint(Unlimited)
 	}
 	return seen
@@ -250,7 +289,7 @@ func (d *Decoder) Seen(recipient Hash) Seen {
 func (seen Seen) Encode() []byte {
 	b := Uint(uint64(len(seen)))
 	for s, n := range seen {
-		b = append(b, cat(s.Sender[:], s.Nonce[:], Uint(n))...)
+		b = append(b, cat(s.Sender[:], s.encodeNonce(), Uint(n))...)
 	}
 	return b
 }
