@@ -40,6 +40,21 @@ The changes to keys, the healing, handovers and guesses were only read, the last
 | [WA61](bugs/WA61.md)'s script | The same demand. It only names the sender that may be confirmed to. |
 | The tests of the gateway's backlog and journal, of signed roots, and of open rounds | As strict, or gone with their mechanism. |
 
+A second reviewer, who had written none of them, read these later.
+
+| Test | Verdict |
+|---|---|
+| `guess_attack_test.go`: the sequel's reader ([GU6](bugs/GU6.md)) | Stricter. The expected failure became demands on three kinds of claim, and the simulator has a real reader among members that serve the lowest rank. |
+| The same: the rival of a clone ([GU7](bugs/GU7.md)) | As strict in its outcome. The old test signed the bad lift by hand, which no fix of a client could stop. The new one takes whatever a real client signs, and reads the mail. Its members are scripted. |
+| `fake_marks_test.go` | As strict. `others` gives the same sums as before. The fake voters refuse what real ones do, but pass a message that they hold already, so only `core` and the simulator test the check at each vote. |
+| TypeScript's `order.test.ts` | One test went with its mechanism, and those of the outcome stay. But the test of a rank from days ago was met by any call that learnt the history. **Made strict:** it now reads the receipt's lift. |
+| The fake node's `History`, 05553780 | As strict. It refuses as `core` does, where it used to panic. |
+| The `Once` client | **Looser.** It never guesses, so the half of all seeds that leave delivery to the section have only checked ranks. Only some seeds of `--turmoil` and `--users` lost a sender of accepted guesses. `TestAnAcceptedGuessArrivesWithoutItsSender` now does that with a faster clock, a dead member and a handover. A guess that is only certified is promised nothing. |
+| The lab's spelling of a lift and a gap | As strict. It follows protocol.md, both are under the signature, and its test plants a fault in each. |
+| Seed 211 | **Looser.** Its pattern is narrow, but the run ended after 111 s of its 191 s of faults. A second test now runs it without the deadline, until the stopped section's key expires at 260 s. [HG74](bugs/HG74.md) was not fixed: taking a seal back needs two phases and an epoch in three kinds of message. |
+
+The fix of [GU9](bugs/GU9.md) changed tests too, and nobody else has checked those. Honest members that are behind now store any announcement, and not only a lift's, in `hidingRanks` and `TestAFurtherQuestionAboutARankWaitsForNoLaterMail`. The tests' repeats give their letter's rank. TypeScript's `flush.test.ts` calls `least` for what `follow` gave.
+
 ## Five limits, attacked again
 
 [impossible.md](impossible.md) has the arguments. None of the five can be removed, but four can be narrowed.
@@ -51,6 +66,10 @@ The changes to keys, the healing, handovers and guesses were only read, the last
 | [LM3](bugs/LM3.md), an unwanted device | A rule cannot be taken back, but it can be followed. A refused reader can have a retraction accepted behind it, before it reports the refusal. | Not built. It needs a new kind of rule, and a reader that is killed before then is still listed. The limit only keeps mail. |
 | [KN7](bugs/KN7.md), an addition that a restore undoes | A reader that has seen the longer list can tell that from a removal: the rule's stream has head 0, and no acknowledgement. It could add the device again before it acknowledges. | Not built. It leaves a device that is still joining, of which no running program knows. It would also bring back a removed device whose stream has been forgotten. `sim --users --seed 900299` still failed at 569e9def, and its check was left as it is. |
 | [LM5](bugs/LM5.md), a sender's count | The sender could sign a running total into each stream. | That fails for a sender with no state, or one that never writes again. The argument from n bits stands. |
+
+Seed 900299 was traced at 569e9def, and is just that limit. A device was added at 12.6 s, and all five members were put back to earlier disks at 14.9 s. The only listed device then acknowledged a letter, which the check still owed to the added one. The seed has since come to draw another run, which passes. `TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed` has the case as a script. The check was again left as it is, so another seed may meet the limit.
+
+None of the three narrowings is cheap. LM2's keeps a client with a slow clock from all members after a power cut, until it has learnt to date its pass ahead. KN7's would bring back a device that was removed, which is worse than the limit.
 
 ## After the last fixes
 
@@ -81,5 +100,3 @@ Not run on these commits: the rest of `make record`, `make everyday`, `make audi
 
 - In `sim --jobs --seed 2122` at f80a88cd, a reader that follows its mailbox had four of five answers, and waited for about a minute on two nodes that had lost power. Real connections are pinged, which the simulator leaves out.
 - TypeScript's `close` hung once for 30 s in the sweep. 18 replays did not repeat that.
-- Nobody else has reviewed the tests that were replaced for [followers' guesses](followers.md) and [GU8](bugs/GU8.md), or the lab's spelling of a receipt's lift.
-- `tools/outsider` does not know of lifts, so it would refuse a true receipt that has one.

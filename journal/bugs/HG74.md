@@ -21,4 +21,4 @@ Every node that answers has the same disk in both. So a section that makes a key
 | Take the anchors' word too, or pass if the outage was short | On paper. The second run can have the anchors cut off, and be as short. |
 | Take the seal back, and serve under the old key | On paper. It escapes the argument, but helps only if every member is there. A member cannot do it alone, since its disk may have forgotten a vote. All would have to commit to it in two phases, and each `Ready`, `Report` and ballot would need an epoch. Otherwise liars could close the key on the old reports, without the later mail. |
 
-**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, which replaces seed 211 of `--plain`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes` and `TestASectionThatRestartsBesideDeadNeighboursMakesKeys` are expected to fail. `TestADecidedHandoverEndsWithoutANeighbour` is for the fix.
+**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, which replaces seed 211 of `--plain`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes` and `TestASectionThatRestartsBesideDeadNeighboursMakesKeys` are expected to fail. `TestADecidedHandoverEndsWithoutANeighbour` is for the fix, and `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbourIsOnlyLate` demands all else of seed 211.

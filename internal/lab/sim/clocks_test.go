@@ -315,3 +315,39 @@ func TestARepeatedLetterIsReadBeforeLaterMail(t *testing.T) {
 		})
 	}
 }
+
+// Senders that never send again do not guess, so this is the guess of one that is lost as soon as it is accepted.
+// A faster clock then outranks it, and its section loses a member and changes keys, while the reader's is cut off.
+func TestAnAcceptedGuessArrivesWithoutItsSender(t *testing.T) {
+	t.Parallel()
+	for seat := range 5 {
+		t.Run(fmt.Sprint(seat), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 0, 5, "0", "1")
+			devices, reader := c.clocks(0, time.Minute)
+			slow, fast, empty := devices[0], devices[1].life, devices[0].dir.clone()
+			fast.write(reader.person, 100)
+			c.awaitReceipts()
+			slow.lead = time.Minute + time.Second
+			cut := c.Partition(c.Members(reader.address)...)
+			for range 3 {
+				slow.life.write(reader.person, 100)
+			}
+			c.must(mail.IsGuess(slow.life.streams[reader.address].core.Last().Message.Rank), "it has not guessed")
+			c.Await("the acceptance", Deadline, func() bool { return c.people.notes[3].accepted })
+			slow.restart("lost", empty, false)
+			devices[1].lead = 2 * time.Minute
+			fast.write(reader.person, 100)
+			key := c.Section(slow.address).Ref
+			c.Run(5 * time.Second)
+			down := c.Kill(c.Members(slow.address)[seat])
+			c.Await("a handover", 5*time.Minute, func() bool { return c.Section(slow.address).Ref != key })
+			cut.Heal()
+			drain := func() bool { return !slices.ContainsFunc(c.people.notes, reader.life.lacks) }
+			reader.life.peruse(false, 1, 0)
+			c.Await("all the mail", Deadline, drain)
+			down.Heal()
+			c.settle()
+		})
+	}
+}
