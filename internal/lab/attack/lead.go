@@ -113,7 +113,7 @@ func carriesMail(message peer.Message) bool {
 
 // hoarder has mail accepted, and lets no parcel or offer leave: neither its own section's, nor those that it should relay.
 // It keeps its section's last certificate of darkness, shows that to only half of the members, and excuses every later
-// turn with it.
+// turn with it. To half of the members that name a key of a destination it names another, and to the rest their own.
 type hoarder struct {
 	*agent
 	darkness *peer.Darkness
@@ -125,6 +125,13 @@ func (h *hoarder) hear(from quorum.PublicKey, message peer.Message) peer.Message
 		renewed.Nonces = []peer.Nonce{m.Nonce}
 		h.send("old excuses", chain.Contact{Key: from}, h.darkness)
 		h.send("old excuses with new nonces", chain.Contact{Key: from}, &renewed)
+	}
+	if m, ok := message.(*peer.Faced); ok {
+		named := *m
+		if Favoured(from) {
+			named.Key[0]++
+		}
+		h.send("keys named", chain.Contact{Key: from}, &named)
 	}
 	return message
 }

@@ -16,12 +16,24 @@ func darkBugs() []mutant {
 		inPackage("protocol/core", "BehindAHostileLeader"), "the message took",
 	}, {
 		"dark: a lone search is no wider", "internal/protocol/outbox/search.go",
-		"\t\t\teffort = trust.Widest", "effort = trust.Guarded",
+		"1:\n\t\t\teffort = trust.Widest", "1:\n\t\t\teffort = trust.Guarded",
 		inPackage("protocol/core", "OnlyTheWidestQuestion"), "missing after 30 s",
 	}, {
 		"dark: a loaded leader dials every standby", "internal/protocol/inbox/parcel.go",
 		"case in.underWay.ignores(m, packet.Passed):", "case in.underWay.ignores(m, packet.Passed) && false:",
 		inPackage("protocol/core", "Outage/LoadedLeader"), "the leader greeted",
+	}, {
+		"dark: no wide question is put off", "internal/protocol/outbox/partners.go",
+		"return d.offered && f != nil", "return false && f != nil",
+		inPackage("protocol/core", "ASlowDestination/GetsNoWide"), "members asked wide",
+	}, {
+		"dark: holders may face different keys", "internal/protocol/outbox/partners.go",
+		"d.facing.disputed || key != d.facing.first", "d.facing.disputed",
+		inPackage("protocol/core", "ASlowDestination/IsAskedOnce"), "holders asked wide",
+	}, {
+		"dark: any partner's answer will do", "internal/protocol/outbox/partners.go",
+		"f.silent = slices.DeleteFunc(f.silent, sent);", "f.silent = nil;",
+		inPackage("protocol/core", "ASlowDestination/IsAskedIfAny"), "holders asked wide",
 	}, {
 		"dark: nothing excuses a turn", "internal/protocol/outbox/turns.go",
 		", t.dispatcher.auditor.Excused(d.stream.Recipient):", ":",

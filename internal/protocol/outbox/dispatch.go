@@ -20,6 +20,7 @@ type dispatcher struct {
 	lanes    *lanes
 	prober   *outage.Prober
 	auditor  *outage.Auditor
+	partners *Partners
 
 	// offer makes a new offer, for a delivery that has waited for a search.
 	offer func(*pendingDelivery, *chain.Contact)
@@ -69,31 +70,39 @@ func (dp *dispatcher) sendOffer(d *pendingDelivery, at *attempt, to *chain.Conta
 		at.to = []chain.Contact{*to}
 		dp.Relay.SendTo(recipient, dp.attempts.label(at), at.to...)
 	case len(members) > 0:
-		at.to = dp.addressees(d, members)
-		dp.Relay.SendTo(recipient, dp.attempts.label(at), at.to...)
+		partners, label := dp.partnersOf(d, members), dp.attempts.label(at)
+		if at.to, label.Facing = dp.addressees(d, members, partners), len(partners) > 0; label.Facing {
+			dp.partners.offered(at, partners)
+		}
+		dp.Relay.SendTo(recipient, label, at.to...)
 		dp.searchAgain(d, listed)
 	default:
 		dp.offerUnlisted(at)
 	}
 }
 
-// addressees returns the members of its destination to which a delivery is offered now.
-func (dp *dispatcher) addressees(d *pendingDelivery, members []chain.Node) (to []chain.Contact) {
-	// On loaded machines offers are kept few, and promise no time.
+// partnersOf returns the members that face this one, if it is offering a delivery in its turn.
+// On loaded machines offers are kept few, and promise no time.
+func (dp *dispatcher) partnersOf(d *pendingDelivery, members []chain.Node) (partners []chain.Contact) {
 	if roster := dp.Atlas.Own().Roster; d.offered && roster.Has(dp.Env.Self.Key) && !dp.Env.Lagging() {
 		for _, member := range delivery.Facing(members, roster.Seat(dp.Env.Self.Key), len(roster)) {
-			to = append(to, member.Contact)
-		}
-		// After a lap that may not be enough, since fewer may hold the outbox, or the list of members may be out of
-		// date.
-		if dp.Env.Now.Sub(d.since) < dp.neglectedAfter()+dp.turnStep*time.Duration(len(roster)) && dp.Atlas.Seated() {
-			return to
+			partners = append(partners, member.Contact)
 		}
 	}
-	if next := dp.untried(d, members); !slices.Contains(to, next) {
-		to = append(to, next)
+	return partners
+}
+
+// addressees returns the members of its destination to which a delivery is offered now.
+// After a lap the partners may not be enough, since fewer may hold the outbox, or the list of members may be out of date.
+func (dp *dispatcher) addressees(d *pendingDelivery, members []chain.Node, partners []chain.Contact) []chain.Contact {
+	lap := dp.turnStep * time.Duration(len(dp.Atlas.Own().Roster))
+	if len(partners) > 0 && dp.Env.Now.Sub(d.since) < dp.neglectedAfter()+lap && dp.Atlas.Seated() {
+		return partners
 	}
-	return to
+	if next := dp.untried(d, members); !slices.Contains(partners, next) {
+		return append(partners, next)
+	}
+	return partners
 }
 
 // untried returns a member that has not had this node's offer of a delivery yet, or else starts again. It goes

@@ -24,6 +24,7 @@
 //	turns                      takes over what other members have left
 //	coordinator                has outboxes certified, and retransmits
 //	dispatcher                 finds the members to which an offer goes
+//	Partners                   hears whether those have taken it
 //	calls, pending, attempts   hold the sends, the deliveries, and the attempts at those
 //	limits, lanes,
 //	validator, leaderMonitor   count and judge
@@ -56,6 +57,7 @@ type Outbox struct {
 	// Each of these takes its own kinds of message.
 	Forwarder *Forwarder
 	Receipts  *Receipts
+	Partners  *Partners
 	Auditor   *outage.Auditor
 	Prober    *outage.Prober
 
@@ -87,6 +89,8 @@ func New(member *delivery.Member) *Outbox {
 		view: v, pending: o.pending, attempts: o.attempts, lanes: o.lanes, prober: o.Prober, auditor: o.Auditor,
 		searches: map[address.Prefix]*search{}, again: gauge.Budget(load.Searches),
 	}
+	o.Partners = &Partners{view: v, pending: o.pending, attempts: o.attempts, searches: o.dispatcher}
+	o.dispatcher.partners = o.Partners
 	o.coordinator = &coordinator{
 		view: v, limits: o.limits, lanes: o.lanes, attempts: o.attempts, pending: o.pending, calls: o.calls,
 		monitor: monitor, dispatcher: o.dispatcher, retransmits: newRetransmits(gauge),

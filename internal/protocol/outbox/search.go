@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 )
@@ -23,6 +24,8 @@ const (
 	relocateEvery = 15 * time.Second
 	// A hop costs the square of its width. So maxGuarded guarded questions cost about as much as one of the widest.
 	maxGuarded = 4
+	// A question that has been put off is owed while its census counts as new, and for a lap more.
+	owedTimeouts = 35
 )
 
 // search is that for one destination.
@@ -32,6 +35,9 @@ type search struct {
 	asked, widened, persisted time.Time
 	// When it last sent an offer by the relays, and when one of those was last answered.
 	relayed, requested time.Time
+	// The question for a later census that has been put off, and since when: see partners.go.
+	owed  trust.Effort
+	since time.Time
 }
 
 func (dp *dispatcher) searchFor(section address.Prefix) *search {
@@ -46,7 +52,8 @@ func (dp *dispatcher) searchFor(section address.Prefix) *search {
 func (dp *dispatcher) shed() {
 	maps.DeleteFunc(dp.searches, func(_ address.Prefix, s *search) bool {
 		s.waiting = slices.DeleteFunc(s.waiting, func(d *pendingDelivery) bool { return !dp.pending.alive(d) })
-		return len(s.waiting) == 0 && dp.Env.Now.Sub(s.asked) > relocateEvery
+		owing := s.owed != trust.Narrow && dp.Env.Now.Sub(s.since) < owedTimeouts*dp.Env.Timeout()
+		return len(s.waiting) == 0 && dp.Env.Now.Sub(s.asked) > relocateEvery && !owing
 	})
 }
 
@@ -127,7 +134,11 @@ func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
 	s.asked = now
 	known, _ := dp.Trust.Members(d.stream.Recipient)
 	wanted := func() bool { return !dp.endIfNeedless(s) }
-	dp.Trust.LocateWith(d.stream.Recipient, effort, wanted, func() { dp.found(s, len(known) > 0) })
+	hint := trust.Nobody
+	if d.state == standby && len(known) == 0 && effort == trust.Narrow {
+		hint = dp.Leaders.Leader().Key // which has searched already, unless it is at fault
+	}
+	dp.Trust.LocateWith(d.stream.Recipient, effort, hint, wanted, func() { dp.found(s, len(known) > 0) })
 }
 
 // endIfNeedless ends a search that no delivery needs, so that the next may begin at once. It reports whether it did.
@@ -141,7 +152,7 @@ func (dp *dispatcher) endIfNeedless(s *search) bool {
 
 // needsSearch reports whether a delivery still lacks a way to its destination.
 func (dp *dispatcher) needsSearch(d *pendingDelivery) bool {
-	if !dp.pending.alive(d) || dp.behindCut(d) {
+	if !dp.pending.alive(d) || dp.behindCut(d) || d.taken() {
 		return false
 	}
 	known, listed := dp.Trust.Members(d.stream.Recipient)
@@ -174,7 +185,11 @@ func (dp *dispatcher) found(s *search, relocated bool) {
 	}
 	dp.offerAll(waiting)
 	if len(waiting) > 0 {
-		dp.Env.Set(new(env.Timer), 2*dp.Env.Timeout(), func() { dp.confirm(waiting, relocated) })
+		effort := trust.Wide // The neighbour of a dark section answers for it too, so a first census gets the cheapest.
+		if relocated {
+			effort = trust.Widest
+		}
+		dp.Env.Set(new(env.Timer), 2*dp.Env.Timeout(), func() { dp.confirm(waiting, effort) })
 	}
 	if widened {
 		dp.Env.Set(&dp.widening, dp.Env.Timeout(), dp.guardSearches)
@@ -191,18 +206,62 @@ func (dp *dispatcher) offerAll(waiting []*pendingDelivery) {
 }
 
 // confirm asks round the relays' leaders if the members that were found have given no receipt, since any relay can give
-// the census of a past key. The neighbour of a dark section answers for it too, so a first census gets the cheapest question.
-func (dp *dispatcher) confirm(offered []*pendingDelivery, relocated bool) {
-	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return dp.pending.alive(d) && d.held > 0 && !dp.behindCut(d) })
-	if i < 0 || dp.Env.Lagging() {
+// the census of a past key. It puts that off if they have taken all the offers.
+func (dp *dispatcher) confirm(offered []*pendingDelivery, effort trust.Effort) {
+	offered = slices.DeleteFunc(offered, func(d *pendingDelivery) bool { return !dp.pending.alive(d) || d.held == 0 })
+	i := slices.IndexFunc(offered, func(d *pendingDelivery) bool { return !dp.behindCut(d) && !d.taken() })
+	if i < 0 {
+		for _, d := range offered {
+			if s := dp.searchFor(dp.destination(d)); d.taken() {
+				s.owed, s.since = effort, dp.Env.Now
+				dp.partners.rely(d)
+			}
+		}
 		return
 	}
-	recipient, effort := offered[i].stream.Recipient, trust.Wide
-	if relocated {
-		effort = trust.Widest
+	if dp.Env.Lagging() {
+		return
 	}
+	recipient, section := offered[i].stream.Recipient, dp.destination(offered[i])
 	dp.Relay.Allow(recipient, int(effort))
-	dp.Trust.Confirm(recipient, effort, func() { dp.offerAll(offered) })
+	dp.Trust.Confirm(recipient, effort, func() {
+		dp.offerAll(dp.pending.inOrder(func(d *pendingDelivery) bool {
+			return slices.Contains(offered, d) || d.facing != nil && d.offered && section.Contains(d.stream.Recipient)
+		}))
+	})
+}
+
+// searchesFor returns those for a delivery's destination. Some may be from before a split or a merge was known.
+func (dp *dispatcher) searchesFor(d *pendingDelivery) (searches []*search) {
+	for length := range chain.MaxDepth + 1 {
+		if s, ok := dp.searches[d.stream.Recipient.Prefix(length)]; ok {
+			searches = append(searches, s)
+		}
+	}
+	return searches
+}
+
+func (dp *dispatcher) putsOff(d *pendingDelivery) bool {
+	return slices.ContainsFunc(dp.searchesFor(d), func(s *search) bool {
+		return s.owed != trust.Narrow || slices.Contains(s.waiting, d)
+	})
+}
+
+// widen asks the wide question for a delivery's destination, if that has been put off. Another search may have
+// brought a later census meanwhile.
+func (dp *dispatcher) widen(d *pendingDelivery) {
+	if d.offered && dp.Trust.ListedKey(d.stream.Recipient) != d.facing.key {
+		dp.offer(d, nil)
+	}
+	for _, s := range dp.searchesFor(d) {
+		if owed := s.owed; owed != trust.Narrow {
+			s.owed = trust.Narrow
+			dp.confirm([]*pendingDelivery{d}, owed)
+		}
+		if slices.Contains(s.waiting, d) && (d.kept || d.facing.answered()) && !dp.widening.Running() {
+			dp.Env.Set(&dp.widening, 0, dp.widenSearches)
+		}
+	}
 }
 
 // widenSearches asks again for the destinations of this member's turn. One that lies behind a hostile leader looks just
@@ -268,7 +327,7 @@ func (dp *dispatcher) unwidened() (deliveries []*pendingDelivery, sought int) {
 // neediest returns a delivery of this member's turn that waits for a search, an accepted one if there is any, or nil.
 func (dp *dispatcher) neediest(s *search) (found *pendingDelivery) {
 	for _, d := range s.waiting {
-		if dp.pending.alive(d) && d.offered && (found == nil || d.kept) {
+		if needy := d.offered && !d.taken(); dp.pending.alive(d) && needy && (found == nil || d.kept) {
 			found = d
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // A message that has had no receipt is offered straight to a member of its destination, so its source needs their
@@ -31,6 +32,7 @@ const (
 type location struct {
 	place    address.Address
 	effort   Effort
+	hint     quorum.PublicKey // a member that is asked first, or Nobody
 	since    time.Time
 	attempts int  // its own, since anyone can keep the fetch that it joins going with a made-up key
 	wide     int  // the attempt as which its question is routed, if not zero
@@ -41,16 +43,13 @@ type location struct {
 
 // search asks who the members at an address are, and runs then if it finds out.
 func (fr *fetcher) search(place address.Address, then func()) {
-	fr.searchWhile(func() bool { return true }, place, Persistent, then)
-}
-
-func (fr *fetcher) searchWhile(wanted func() bool, place address.Address, effort Effort, then func()) {
-	fr.locate(&location{place: place, effort: effort, since: fr.env.Now, wanted: wanted, then: then})
+	always := func() bool { return true }
+	fr.locate(&location{place: place, effort: Persistent, since: fr.env.Now, wanted: always, then: then})
 }
 
 func (fr *fetcher) locate(l *location) {
 	l.attempts++
-	fr.need(want{place: l.place, scope: fr.atlas.Head(l.place).Prefix, census: true, wide: l.wide}, func(f *fetch) {
+	fr.need(want{place: l.place, scope: fr.atlas.Head(l.place).Prefix, hint: l.hint, census: true, wide: l.wide}, func(f *fetch) {
 		if l.listens && len(f.ended) < maxWants {
 			f.ended = append(f.ended, l)
 		}
@@ -58,6 +57,9 @@ func (fr *fetcher) locate(l *location) {
 		case fr.located(l):
 			l.then()
 		case l.attempts == locateAttempts, !l.wanted():
+		case l.hint != Nobody:
+			l.hint = Nobody
+			fr.locate(l)
 		case f.delegated || f.pages > 0 || l.effort == Persistent:
 			fr.locate(l)
 		case l.effort != Narrow:

@@ -115,12 +115,22 @@ func (t *Trust) Members(place address.Address) ([]chain.Node, time.Time) {
 	return t.censuses.members(place)
 }
 
+// ListedKey returns the ID of the key whose census Members gives for a distant section, or zero unless that is live.
+func (t *Trust) ListedKey(place address.Address) quorum.Hash {
+	head := t.atlas.Head(place)
+	if t.follows(head.Prefix) || !t.atlas.Live(head.Key) || t.censuses.listed(head).census == nil {
+		return quorum.Hash{}
+	}
+	return head.Ref.ID
+}
+
 // Locate asks who the members at an address are, and runs then if it finds out.
 func (t *Trust) Locate(place address.Address, then func()) { t.fetcher.search(place, then) }
 
-// LocateWith does so with some effort. It asks no further question once the answer is not wanted.
-func (t *Trust) LocateWith(place address.Address, effort Effort, wanted func() bool, then func()) {
-	t.fetcher.searchWhile(wanted, place, effort, then)
+// LocateWith does so with some effort. A hint that is not Nobody is asked before any question is routed.
+// It asks no further question once the answer is not wanted.
+func (t *Trust) LocateWith(place address.Address, effort Effort, hint quorum.PublicKey, wanted func() bool, then func()) {
+	t.fetcher.locate(&location{place: place, effort: effort, hint: hint, since: t.env.Now, wanted: wanted, then: then})
 }
 
 // Confirm asks once, at the width of an effort, whether the listed members at an address are the latest.
