@@ -146,6 +146,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Budgets for retries](budgets.md)
 - [What a partition costs](dark-sections.md), and [proof of a cut, which makes it cheap](healing-by-destination.md), and [fewer wide questions for a slow destination](partners.md)
 - [A crowd of clients](crowd.md)
+- [Statements in place of idle readers' audits](statements.md)
 - [A hot section's crew](hot-section.md)
 - [The choice of hops](long-paths.md)
 - [The stand-in on 25 machines](stand-in-25.md), and [where the time goes](where-the-time-goes.md)

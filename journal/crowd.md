@@ -88,7 +88,7 @@ In a profile of the generator a quarter is system calls, a sixth the scheduler, 
 
 - **An audit now stands for the routine check of the key,** since its answer names that. An idle reader makes 5 such checks in an hour, and not 80 or more. That is a quarter of its calls.
 - **A standing second subscription** would replace most audits, and notice withheld mail at once if its member is honest. But it takes a new member in each 16 s to pass a hostile third in two minutes, and that is the cost. It was not built.
-- **What would remove the audits** is a statement that witnesses sign every few seconds, over all mailboxes with unread mail. The reader's own member would push one path from it. That changes the API and both clients, and was not built.
+- **What would remove the audits** is a statement that witnesses sign every few seconds, over all mailboxes with unread mail. The reader's own member would push one path from it. [A form of that](statements.md) has since been built.
 
 ## The whole crowd, simulated
 

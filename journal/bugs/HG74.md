@@ -6,7 +6,7 @@ State: open.
 
 **How it showed.** In the first, all ten members lost power for a quarter of a second, just after they had sealed their key. Three of the nine members of the only neighbour were paused. Accepted mail within the section had not arrived 30 s later.
 In the second, a section was cut off from its neighbours and from one of its 30 members, and 24 restarted. An independent test met that on real processes, with 24 of 25 back after a power cut, where 626e01b6 goes on.
-Seed 211 of the full draw came to meet it too. Four of the only neighbour's nine members were dead, and all ten lost power when they had asked to close their key and none had sealed it. Each may have sealed and forgotten that, so `VoteCheck` stops mail until the next key. At c2308029 that seed struck other nodes.
+Seed 211 of the full draw came to meet it too. Four of the only neighbour's nine members were dead, and all ten lost power when they had asked to close their key and none had sealed it. Each may have sealed and forgotten that, so `VoteCheck` stops mail until the next key. At c2308029 that seed struck other nodes, and since readers take statements it kills none of the neighbour's.
 
 **Cause.** A section that has mostly restarted decides on no key, and needs every member, until a neighbour's quorum knows no later key. So it stops at once if its key is sealed or a member is away, and otherwise when its key expires.
 
@@ -21,4 +21,4 @@ Every node that answers has the same disk in both. So a section that makes a key
 | Take the anchors' word too, or pass if the outage was short | On paper. The second run can have the anchors cut off, and be as short. |
 | Take the seal back, and serve under the old key | On paper. It escapes the argument, but helps only if every member is there. A member cannot do it alone, since its disk may have forgotten a vote. All would have to commit to it in two phases, and each `Ready`, `Report` and ballot would need an epoch. Otherwise liars could close the key on the old reports, without the later mail. |
 
-**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, which replaces seed 211 of `--plain`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes` and `TestASectionThatRestartsBesideDeadNeighboursMakesKeys` are expected to fail. `TestADecidedHandoverEndsWithoutANeighbour` is for the fix, and `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbourIsOnlyLate` demands all else of seed 211.
+**Test.** `TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, which replaces seed 211 of `--plain`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, which replaces that of the full draw, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes` and `TestASectionThatRestartsBesideDeadNeighboursMakesKeys` are expected to fail. `TestADecidedHandoverEndsWithoutANeighbour` is for the fix, and `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbourIsOnlyLate` demands all else of seed 211.

@@ -31,7 +31,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 ## A section stops, or refuses new mail
 
 - [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. Mail that it has accepted may wait as long. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
-- [HG74](HG74.md): If most of a section restarts while no neighbour has a quorum, it makes no key until one has, or the anchors' operators run `lanternet rescue`. If it was in a handover, or a member is away, even its own mail waits. `status` says so, and nothing is lost. (`TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestTheSeedInWhichPowerFailsBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideDeadNeighboursMakesKeys`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes`)
+- [HG74](HG74.md): If most of a section restarts while no neighbour has a quorum, it makes no key until one has, or the anchors' operators run `lanternet rescue`. If it was in a handover, or a member is away, even its own mail waits. `status` says so, and nothing is lost. (`TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideDeadNeighboursMakesKeys`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One dead member is enough if it and those that return with old or empty disks are over a third. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`, `TestASectionOutlivesOneDeathAndAThirdOfItsDisks`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [HG89](HG89.md): If three of four anchors were away while a section changed and then stopped, `rescue` at those can call it disputed, until their operators give `--node` the anchor that stayed. Nothing is lost. (`TestThreeAnchorsReturnToAStoppedNetwork`)

@@ -5,7 +5,7 @@ import { type Deadline, sleep, within } from "./patience.js";
 import type { Member, Section } from "./section.js";
 import type { Hex } from "./wire.js";
 
-/** A member can withhold mail, so a reader moves on to another after this long. */
+/** A member can withhold mail, so a reader moves on to another after this long, unless statements show that none is. */
 export const visit = 30_000;
 
 /** The line is busy if a second brings so many bytes of pages that are not whole yet: 128 kbit/s. */

@@ -43,7 +43,7 @@ const Run = {
 
 export const Read = {
   name: "Read",
-  request: { pass: [1, "bytes"], seen: [2, "bytes"], salvage: [3, "bool"], device: [4, "bytes"] },
+  request: { pass: [1, "bytes"], seen: [2, "bytes"], salvage: [3, "bool"], device: [4, "bytes"], statements: [5, "bool"] },
   response: {
     runs: [1, Run, "repeated"],
     caughtUp: [2, "bool"],
@@ -51,6 +51,7 @@ export const Read = {
     serving: [4, "bytes"],
     withheld: [5, "bytes", "repeated"],
     restored: [6, "bytes"],
+    statement: [7, "bytes"],
     signature: [15, "bytes"],
   },
 } as const;

@@ -9,10 +9,12 @@ import { directoryStore } from "../src/directory.js";
 import { Dossier } from "../src/dossier.js";
 import { Client, decode, encode, Identity, IncompleteError, InvalidError, type Mail, maxPlaintext, type Network, type Options, parseIdentity, parseNetwork, Ref, verifyReceiptFile } from "../src/index.js";
 import { seal } from "../src/identity.js";
-import { Place, positionOf, start } from "../src/mail.js";
+import { onlyDevice, Place, positionOf, start } from "../src/mail.js";
 import { addressOf, contains } from "../src/prefix.js";
+import { signedBy } from "../src/quorum.js";
 import { Section } from "../src/section.js";
 import { Saved } from "../src/saved.js";
+import { Statement, statementDigest } from "../src/statement.js";
 import { memoryStore, sortable } from "../src/store.js";
 import { digest, Hash, hash, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
@@ -407,6 +409,21 @@ describe("on a live network of two sections", { timeout: 600_000 }, () => {
     t.mock.getter(section.verifier, "home", () => asking);
     await section.find();
     assert.equal(asked, 1);
+  });
+
+  test("a follower can check the statements that its member passes on", async (t) => {
+    const bob = await open(t, identityIn("1"));
+    const [section, ended] = [bob["section"], new AbortController()];
+    const member = await section.member();
+    const subscription = { recipient: bob.identity.address, device: onlyDevice, pass: bob["inbox"]["pass"](member.key) };
+    const said = await new Promise<Statement>((resolve, reject) => {
+      const stated = (bytes: Uint8Array) => resolve(decode(Statement, bytes));
+      const events = api.read(network.id, member, subscription.pass, ended.signal, onlyDevice, [], undefined, stated);
+      events.next().then(() => events.next()).catch(reject);
+    });
+    ended.abort();
+    assert.ok(said.empty && said.member !== member.key);
+    assert.ok(signedBy(said.member, statementDigest(network, subscription, said), said.signature));
   });
 
   test("members that lack mail cannot end a drain while they are short of a quorum", async (t) => {

@@ -12,13 +12,14 @@ import { guessMark } from "../src/guess.js";
 import { Identity } from "../src/identity.js";
 import { Inbox, WithheldError } from "../src/inbox.js";
 import { unlisted } from "../src/devices.js";
-import { Attestation, type Claim, contentOf, Marked, markedDigest, Marks, Message, messageDigest, positionOf, Seen, start, Stream, type Word } from "../src/mail.js";
+import { Attestation, type Claim, contentOf, Marked, markedDigest, Marks, Message, messageDigest, onlyDevice, Pass, positionOf, Seen, start, Stream, type Word } from "../src/mail.js";
 import { Order } from "../src/order.js";
 import { Deadline } from "../src/patience.js";
 import type { Mail } from "../src/received.js";
 import { tallyStanding } from "../src/rules.js";
 import { Section } from "../src/section.js";
 import { sequelOf } from "../src/sequel.js";
+import { Statement, statementDigest } from "../src/statement.js";
 import { memoryStore } from "../src/store.js";
 import { decode, digest, encode, Hash, hash, time, utf8, zeros } from "../src/wire.js";
 import { mockFetch } from "./fetch.js";
@@ -61,6 +62,8 @@ interface Call {
   seen: number;
   say(response: { runs?: { messages: string[] }[]; holders?: string[] }): boolean;
   caughtUp(withheld?: Stream[], restored?: number): void;
+  /** Passes on the word of the member in a seat, whose clock is four minutes ahead, as made so many milliseconds ago. */
+  state(seat: number, age?: number, alter?: Partial<Statement>): void;
   end(): void;
 }
 
@@ -92,6 +95,13 @@ function inboxAt(
         const sum = [...fields, serving, ...withheld, ...restored].reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
         say({ caughtUp: !streams.length, withheld, serving, restored: restored[0], signature: base64.encode(hex.decode(members[Number(host.at(-1))]!.sign(digest(zeros, streams.length ? "withheld" : "caught-up", Hash, sum)))) });
       },
+      state(seat, age = 0, alter = {}) {
+        const subscription = { recipient: bob.address, device: onlyDevice, pass: decode(Pass, base64.decode(pass)) };
+        const time = performance.now() - age + 240_000;
+        const said = { member: roster[seat]!, time, serving: home, signature: "", empty: true, path: [zeros] };
+        const signature = members[seat]!.sign(statementDigest(section.around.network, subscription, said));
+        say({ statement: base64.encode(encode(Statement, { ...said, signature, ...alter })) });
+      },
       end: () => void say({ error: { code: "unavailable" } }, 2),
     });
     return response;
@@ -99,7 +109,7 @@ function inboxAt(
   t.after(() => closer.abort());
   const listed = () => roster.map((key, seat) => ({ key, api: `http://member${seat}` }));
   const section: Section = Object.assign(Object.create(Section.prototype), {
-    around: { network: { id: zeros, renewal: 3_600_000 }, nodes: [], store, onTrouble() {}, closed: closer.signal },
+    around: { network: { id: zeros, renewal: 3_600_000, skew: 300_000 }, nodes: [], store, onTrouble() {}, closed: closer.signal },
     verifier: { home, network: { revisions: [{ anchors: [] }] } },
     turn: 0, current: () => true, members: listed, listed, find: async () => {}, verify: async () => {},
   });
@@ -590,4 +600,48 @@ test("a divided file comes whole once its gap is filled", async (t) => {
       assert.deepEqual(then.map((text) => text.replace(texts.join(""), "whole")), ["whole late"]);
     }
   }
+});
+
+/** Follows a mailbox at which no mail is served, and returns the seat and the second of each visit. */
+async function visitsOf(t: TestContext, limit: number, eachSecond: (call: Call, age: number) => void) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  let [seconds, current] = [0, undefined as Call | undefined];
+  t.mock.method(performance, "now", () => seconds * 1000);
+  const visits: [seat: number, second: number][] = [];
+  const inbox = plainInboxAt(t, (call) => (visits.push([Number(call.host.at(-1)), seconds]), (current = call).caughtUp()));
+  void inbox.receive({}).next().catch(() => {});
+  for (; seconds < limit; seconds++, t.mock.timers.tick(1000)) {
+    await settle(5);
+    if (current) eachSecond(current, seconds - visits.at(-1)![1]);
+    await settle(5);
+  }
+  return visits;
+}
+
+test("statements keep a follower at its member, until its pass is about to expire", async (t) => {
+  const visits = await visitsOf(t, 250, (call, age) => {
+    if (age === 0) [1, 2, 3].forEach((seat) => call.state(seat));
+    else if (age % 12 === 0) call.state(1 + ((age / 12) % 3));
+  });
+  assert.deepEqual(visits.map(([seat, second]) => [seat, Math.round(second / 10)]), [[0, 0], [4, 24]]);
+});
+
+const lies: Record<string, (call: Call, age: number) => void> = {
+  "old statements": (call, age) => [1, 2].forEach((seat) => call.state(seat, age * 1000)),
+  "statements of mail": (call) => [1, 2].forEach((seat) => call.state(seat, 0, { empty: false })),
+  "redated statements": (call, age) => [1, 2].forEach((seat) => call.state(seat, age * 1000, { time: performance.now() + 240_000 })),
+  "a member's own statements": (call) => call.state(0),
+};
+for (const [name, lie] of Object.entries(lies)) {
+  test(`${name} prolong no visit`, async (t) => {
+    const visits = await visitsOf(t, 33, (call, age) => (age === 0 ? [1, 2].forEach((seat) => call.state(seat)) : lie(call, age)));
+    assert.equal(visits.length, 2);
+  });
+}
+
+test("two liars hide mail for two visits' time, though one makes statements", async (t) => {
+  const visits = await visitsOf(t, 63, (call, age) => {
+    if (call.host === "member0") (age === 0 ? [1, 2] : [1]).forEach((seat) => call.state(seat));
+  });
+  assert.deepEqual(visits.map(([seat]) => seat), [0, 3]);
 });

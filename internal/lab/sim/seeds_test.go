@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/lab/sim"
 )
 
@@ -84,15 +83,8 @@ func TestSeedsThatFailedUnderLongAbsences(t *testing.T) {
 
 func TestSeedsInWhichJunkParcelsTookTooMuchMemory(t *testing.T) {
 	t.Parallel()
+	checkSeed(t, 211, sim.Draw{})
 	checkSeed(t, 533, sim.Draw{})
-}
-
-// Junk once filled the cache of parcels here. Now a section loses power in a handover, beside a neighbour without a quorum.
-func TestTheSeedInWhichPowerFailsBesideAStoppedNeighbour(t *testing.T) {
-	t.Parallel()
-	result := sim.Random(211, sim.Draw{})
-	failure := knownbug.If(result.Violation != nil, "%v", result.Violation)
-	knownbug.Expect(t, "HG74", `^P4 .* of app3>app3.* sections 0/\S+ to 0`, failure)
 }
 
 func TestSeedsInWhichMailWasNotAcceptedInTime(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Seed 211 ends at a late message (journal/bugs/HG74.md). Without that deadline its other checks must hold, until the
+// Seed 211 may end at a late message (journal/bugs/HG74.md). Without that deadline its other checks must hold, until the
 // stopped section's key expires.
 func TestTheSeedInWhichPowerFailsBesideAStoppedNeighbourIsOnlyLate(t *testing.T) {
 	t.Parallel()

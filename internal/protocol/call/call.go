@@ -78,6 +78,8 @@ type Read struct {
 	// Salvage asks a node, whatever its standing, for what it happens to hold. The pass must be for
 	// mail.SalvageAt its API. The events are Holders, Mail without attestations, and Refused; never CaughtUp.
 	Salvage bool
+	// Statements asks for Stated events too. It has no effect on a salvage.
+	Statements bool
 }
 
 // Seen says how far a reader has come in some of its streams.
@@ -235,6 +237,9 @@ type CaughtUp struct {
 	// The member says so for RestoredFor.
 	Restored time.Time
 }
+
+// Stated passes on another member's statement about the reader's mailbox. The node has not checked it.
+type Stated struct{ mail.Statement }
 
 // RestoredFor is as long as sources retain delivered mail, so until then mail that a restore has lost may come back.
 func RestoredFor(n *chain.Network) time.Duration { return 2 * n.Params.Renewal }
@@ -413,6 +418,7 @@ func (Delivered) event() {}
 func (Refused) event()   {}
 func (Mail) event()      {}
 func (CaughtUp) event()  {}
+func (Stated) event()    {}
 func (Holders) event()   {}
 func (Proved) event()    {}
 func (Steps) event()     {}

@@ -93,7 +93,8 @@
 //
 // # Reading
 //
-// A reader that follows a mailbox audits a second member after 2 s, and then more rarely, down to every 16 s. A drain
+// A reader that follows a mailbox audits a second member after 2 s, and then more rarely, down to every 16 s. Other
+// members' statements that the mailbox is empty stand for audits, so an idle reader makes no call for them. A drain
 // asks further members after each quiet second, and leaves one that has served new mail for 10 s until the others have
 // had their turns. At most 16 MiB of mail is held for ordering. If a sender has had only held mail for 10 s, the drain
 // stops delivering, so that it completes at the network's pace. The next drain fetches what it has passed over.

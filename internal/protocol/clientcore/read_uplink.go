@@ -84,7 +84,7 @@ func (d *drainer) nextMember() *member {
 // ask subscribes at a member. The time of that member's first request since the last new letter is no stall. A
 // repeat's is, or a drain without a quorum would never end.
 func (d *drainer) ask(m *member, seen call.Seen) {
-	s := d.subscribe(m, seen)
+	s := d.subscribe(m, &call.Read{Seen: seen})
 	d.open, d.asked[m] = append(d.open, s), true
 	if s.uploading() {
 		a := attempt{m, d.m.section.key.Ref}

@@ -137,7 +137,7 @@ func TestAnchorsWord(t *testing.T) {
 				if included, ok := m.(*peer.Included); ok && to == stranger && included.Inclusion != nil {
 					kept.Word.Inclusions = []chain.Inclusion{*included.Inclusion}
 				}
-				return !ok && !(slices.Contains(destination, from) && asksFor(m, key))
+				return !ok && (!slices.Contains(destination, from) || !asksFor(m, key))
 			}
 			s := w.writer(0)
 			w.call(source[0], call.Send{Messages: s.write(1, 1)})

@@ -1,6 +1,7 @@
 // Package mailbox hands recorded mail to its recipients, and lets the section drop it once they have acknowledged it.
 //
 //   - reader.go serves a subscription, and salvage.go does so in a section that has lost its quorum.
+//   - statement.go brings idle readers the word of other members that no mail waits.
 //   - list.go says whose mail waits.
 //   - ack.go takes acknowledgements, and early.go holds those that have overtaken their mail.
 package mailbox
@@ -22,6 +23,7 @@ import (
 // Mailbox is one node's work for the recipients that belong to its section.
 type Mailbox struct {
 	*delivery.Member
+	Statements *Statements
 
 	readers   map[call.ID]*reader
 	mailboxes map[address.Address][]*reader // oldest first
@@ -41,9 +43,10 @@ type Mailbox struct {
 func New(member *delivery.Member) *Mailbox {
 	return &Mailbox{
 		Member: member, readers: map[call.ID]*reader{}, mailboxes: map[address.Address][]*reader{},
-		owed:      quota.NewPool[quota.Host](maxBoxes, maxBoxes, 0),
-		delayed:   quota.NewPool[quota.Host](earlyBytes, earlyBytes, 0),
-		earlyAcks: quota.NewPool[quorum.PublicKey](maxAcks, maxAcks, 0),
+		Statements: newStatements(member),
+		owed:       quota.NewPool[quota.Host](maxBoxes, maxBoxes, 0),
+		delayed:    quota.NewPool[quota.Host](earlyBytes, earlyBytes, 0),
+		earlyAcks:  quota.NewPool[quorum.PublicKey](maxAcks, maxAcks, 0),
 	}
 }
 

@@ -120,6 +120,9 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 		mb.expel(r, fmt.Errorf("%w: the pass has expired, so read again with a new one", mail.ErrUnavailable))
 	})
 	mb.readers[id], mb.mailboxes[recipient] = r, append(mb.mailboxes[recipient], r)
+	if request.Statements && !r.salvage {
+		mb.Statements.add(id, mail.NewSubscription(&request.Pass, request.Device))
+	}
 	mb.stir(r)
 }
 
@@ -149,7 +152,7 @@ func (mb *Mailbox) list(r *reader, wanted int) {
 		if i, ok := slices.BinarySearchFunc(r.seen, call.CursorAt(s.Stream, 0), call.Cursor.Compare); ok {
 			number = r.seen[i].Number
 		}
-		if _, acknowledged := s.Acknowledged(r.device); max(number, acknowledged) < s.Head.Number && !s.Stream.IsRule() {
+		if unseen(s, r.device, number) {
 			found, boxes = append(found, s.Slot()), append(boxes, &unread{sent: number, backlog: true, listed: s.Head.Number})
 		}
 		return len(found) < wanted
@@ -161,6 +164,12 @@ func (mb *Mailbox) list(r *reader, wanted int) {
 	for i, slot := range found {
 		mb.owe(r, slot, boxes[i])
 	}
+}
+
+// unseen reports whether an inbox has mail for a device that has come as far as some number.
+func unseen(e *stream.Entry, device mail.Device, number uint64) bool {
+	_, acknowledged := e.Acknowledged(device)
+	return max(number, acknowledged) < e.Head.Number && !e.Stream.IsRule()
 }
 
 // owe notes a box that a reader is to be sent mail from, or ends the reader if there is no room.
@@ -244,6 +253,7 @@ func (mb *Mailbox) dismiss(r *reader) {
 	mb.rest(r)
 	mb.owed.Release(&r.hold)
 	delete(mb.readers, r.id)
+	mb.Statements.remove(r.id)
 	mb.queue = slices.DeleteFunc(mb.queue, func(other *reader) bool { return other == r })
 	mb.mailboxes[recipient] = slices.DeleteFunc(mb.mailboxes[recipient], func(other *reader) bool { return other == r })
 	if len(mb.mailboxes[recipient]) == 0 {

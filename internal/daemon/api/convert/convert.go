@@ -236,6 +236,9 @@ func DecodeReadResponse(d *Decoder, response *pb.ReadResponse) call.Event {
 	if apis := response.GetHolders(); len(apis) > 0 {
 		return decodeHolders(apis)
 	}
+	if statement := response.GetStatement(); len(statement) > 0 && len(response.GetRuns()) == 0 {
+		return call.Stated{Statement: Decode[mail.Statement](d, statement)} // beside runs it could hide them
+	}
 	var e call.Mail
 	for _, run := range response.GetRuns() {
 		if d.Err != nil {
