@@ -14,8 +14,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// The versions of the network file's format. A file has the later one once a revision lists logs.
-const fileVersion, fileVersionWithLogs = 2, 3
+// The versions of the network file's format. A file has the earliest that has all the fields which it uses.
+const fileVersion, fileVersionWithLogs, fileVersionWithRegister = 2, 3, 4
 
 // networkFile is a Network as people read it.
 type networkFile struct {
@@ -38,6 +38,7 @@ type fileRevision struct {
 	LeastWire        int             `json:"least_wire"`
 	Admission        hexBytes        `json:"admission,omitempty"`
 	Logs             []LogHead       `json:"logs,omitempty"`
+	Register         bool            `json:"register,omitempty"`
 	Signatures       []fileSignature `json:"signatures,omitempty"`
 }
 
@@ -61,7 +62,7 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 func (r Revision) MarshalJSON() ([]byte, error) {
 	f := fileRevision{
 		r.Number, asEncoded(r.Expires), asEncoded(r.Retires), r.Threshold, r.Anchors,
-		r.OfflineThreshold, r.Offline, r.LeastWire, r.Admission, r.Logs, nil,
+		r.OfflineThreshold, r.Offline, r.LeastWire, r.Admission, r.Logs, r.Register, nil,
 	}
 	for _, e := range r.Signatures {
 		f.Signatures = append(f.Signatures, fileSignature{e.Key, e.Signature[:]})
@@ -82,7 +83,7 @@ func (r *Revision) UnmarshalJSON(text []byte) error {
 	}
 	*r = Revision{Terms: Terms{
 		f.Number, Millis(f.Expires), Millis(f.Retires), f.Anchors, f.Threshold,
-		f.Offline, f.OfflineThreshold, f.LeastWire, f.Admission, f.Logs,
+		f.Offline, f.OfflineThreshold, f.LeastWire, f.Admission, f.Logs, f.Register,
 	}}
 	for _, s := range f.Signatures {
 		if len(s.Signature) != len(quorum.Signature{}) {
@@ -133,9 +134,9 @@ func ParseNetwork(file []byte) (*Network, error) {
 	file = textfile.Decode(file)
 	// Another format would fail on its fields, but its version says more.
 	var mark struct{ Version int }
-	if json.Unmarshal(file, &mark) == nil && mark.Version != fileVersion && mark.Version != fileVersionWithLogs {
-		return nil, fmt.Errorf("network file: its version is %d, and this program reads versions %d and %d",
-			mark.Version, fileVersion, fileVersionWithLogs)
+	if json.Unmarshal(file, &mark) == nil && (mark.Version < fileVersion || mark.Version > fileVersionWithRegister) {
+		return nil, fmt.Errorf("network file: its version is %d, and this program reads versions %d to %d",
+			mark.Version, fileVersion, fileVersionWithRegister)
 	}
 	if len(bytes.TrimSpace(file)) == 0 {
 		return nil, errors.New("network file: it is empty")
@@ -179,6 +180,9 @@ func (n *Network) File() []byte {
 	p, version := n.Params, fileVersion
 	if slices.ContainsFunc(n.revisions, func(r Revision) bool { return len(r.Logs) > 0 }) {
 		version = fileVersionWithLogs
+	}
+	if slices.ContainsFunc(n.revisions, func(r Revision) bool { return r.Register }) {
+		version = fileVersionWithRegister
 	}
 	file, err := json.MarshalIndent(networkFile{
 		Version: version, Name: n.Name, Founded: n.Founded, Founders: n.Founders, Revisions: n.revisions,

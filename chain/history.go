@@ -235,7 +235,7 @@ func (v *Verifier) Compact(parent quorum.Hash, cert *quorum.Certificate) (bool, 
 	if err := v.network.certified(key.Roster, link.Digest(v.network), cert); err != nil {
 		return false, fmt.Errorf("link from key %v: %w", key.Ref, err)
 	}
-	link.Certificate = v.network.StateKey(key.Roster, *cert)
+	link.Certificate, link.Entered = v.network.StateKey(key.Roster, *cert), false
 	v.archive.save(linkShelf, parent, link)
 	return true, nil
 }

@@ -110,7 +110,7 @@ func NewNetwork(charter Charter, scheme quorum.Scheme) (*Network, error) {
 		n.First.Code(c)
 	}))
 	n.revisions, n.revisionIDs = []Revision{{Terms: n.First}}, []quorum.Hash{n.First.ID(n)}
-	n.genesis = &Key{Birth: n.Founded, Roster: census.Roster(), Census: census.Hash(n)}
+	n.genesis = &Key{Birth: n.Founded, Roster: census.Roster(), Census: census.Hash(n), Register: n.Register()}
 	n.Unproven = n.genesis.Roster
 	return n, nil
 }

@@ -58,6 +58,9 @@ func (v *Verifier) Continued(key Trusted) Trusted {
 
 // Certified checks l's certificate, given its parent.
 func (l *Link) Certified(n *Network, parent *Key) error {
+	if l.Entered {
+		return n.CheckEntry(parent, l.Digest(n), &l.Certificate)
+	}
 	if l.Kind != Refound {
 		return n.certified(parent.Roster, l.Digest(n), &l.Certificate)
 	}
@@ -76,15 +79,16 @@ func (l *Link) Certified(n *Network, parent *Key) error {
 
 // addTo is Certified for a caller that has l's digest, and checks a batch later.
 func (l *Link) addTo(batch *quorum.Batch, n *Network, parent *Key, digest quorum.Hash) error {
-	if l.Kind == Refound {
+	if l.ByAnchors() {
 		return l.Certified(n, parent)
 	}
 	return batch.Add(parent.Roster, digest, &l.Certificate)
 }
 
-// judges reports whether a link can be a candidate yet. A Refound link must not be a rival to that of a live key.
+// judges reports whether a link can be a candidate yet. The anchors' must not be a rival to that of a live key.
 func (n *Network) judges(now time.Time, parent *Key, l *Link) bool {
-	return l.Kind != Refound || n.Knows(l.Under) && !now.Before(parent.Expiry(n))
+	known := l.Entered && parent.Register <= n.Latest().Number || l.Kind == Refound && n.Knows(l.Under)
+	return !l.ByAnchors() || known && !now.Before(parent.Expiry(n))
 }
 
-func (f *Fork) refounds() bool { return f.Links[0].Kind == Refound || f.Links[1].Kind == Refound }
+func (f *Fork) byAnchors() bool { return f.Links[0].ByAnchors() || f.Links[1].ByAnchors() }

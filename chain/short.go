@@ -23,6 +23,7 @@ func (l *Link) form(before *Link) int {
 	cert := &l.Certificate
 	switch {
 	case before == nil || l.Parent != quorum.Hash{} || l.Birth.Before(before.Birth) || l.Half != nil:
+	case l.Rebind != nil || l.Entered:
 	case !cert.Joint || cert.Key == nil || len(cert.Signatures) != 1:
 	case l.Kind == Renew && len(l.Children) == 0:
 		return shortRenewal

@@ -113,17 +113,21 @@ func (t *Terms) SameAnchors(other *Terms) bool {
 
 // hasLogs is added to Threshold in the encoding of terms that list logs. Terms without any encode as
 // they did before there were logs, since their IDs are signed and the first is in the network's identity.
-const hasLogs = 64
+// Likewise hasRegister is added for terms that keep a register.
+const hasLogs, hasRegister = 64, 128
 
 func (t *Terms) codeThreshold(c *wire.Coder) (logs bool) {
 	coded := t.Threshold
 	if len(t.Logs) > 0 {
 		coded += hasLogs
 	}
-	wire.Small(c, &coded, hasLogs+quorum.MaxSeats)
+	if t.Register {
+		coded += hasRegister
+	}
+	wire.Small(c, &coded, hasRegister+hasLogs+quorum.MaxSeats)
 	if c.Reading() {
-		t.Threshold = coded % hasLogs
+		t.Threshold, t.Register = coded%hasLogs, coded >= hasRegister
 	}
 	c.Require(t.Threshold >= 0 && t.Threshold <= quorum.MaxSeats, "the threshold is out of range")
-	return coded >= hasLogs
+	return coded&hasLogs != 0
 }

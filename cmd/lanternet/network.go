@@ -30,7 +30,10 @@ to offline.key: move it off this machine, and do not lose it.
 
 A newcomer needs a ticket from the anchors, which takes an IPv4 address and four
 hours. With --slots 0 the network is open: nodes join at once, wherever they like,
-so anyone who can reach it can capture it.`
+so anyone who can reach it can capture it.
+
+Without --register, a section that is stopped for five hours waits for "lanternet rescue".
+With it, sections come back unaided, but all mail stops if the anchors are away for as long.`
 
 // ownOfflineKey is where init puts an offline key if it is given none. It is not in the node's directory.
 const ownOfflineKey = "offline.key"
@@ -200,7 +203,8 @@ func (a *app) found(dir node.Dir, founder chain.Contact, charter chain.Charter, 
 	}
 	return a.print(map[string]any{"network": network.ID, "file": dir.NetworkFile()}, func(w io.Writer) {
 		fmt.Fprintf(w, "founded network %q (%.8s)\n\n", network.Name, network.ID)
-		fmt.Fprintf(w, "Start this node within %s:\n  lanternet node --dir %s\n", span(network.Params.Lifetime), dir)
+		describeRegister(w, "", &network.First, &network.Params)
+		fmt.Fprintf(w, "\nStart this node within %s:\n  lanternet node --dir %s\n", span(network.Params.Lifetime), dir)
 		if len(network.Founders) > 1 {
 			fmt.Fprintln(w, "Each other founder must, before its first start, run:\n  lanternet network found network.json")
 		}

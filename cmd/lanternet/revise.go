@@ -61,6 +61,7 @@ type amendments struct {
 	anchors, offline, remove    []string
 	threshold, offlineThreshold int
 	valid                       time.Duration
+	keepsRegister               bool
 	limits                      ticket.Limits
 	given                       func(flag string) bool
 }
@@ -75,6 +76,8 @@ func (m *amendments) register(cmd *cobra.Command) {
 	f.StringArrayVar(&m.offline, "offline", nil, "a further offline `key`, as \"network keygen\" prints it; may be repeated")
 	f.IntVar(&m.threshold, "threshold", 0, "how many anchors make a checkpoint (default: most of them)")
 	f.IntVar(&m.offlineThreshold, "offline-threshold", 0, "how many offline keys sign a revision (default: most of them)")
+	// This brings stalled sections back with no person: see chain.Terms.Register for why it is off, and journal/register.md.
+	f.BoolVar(&m.keepsRegister, "register", false, "have the anchors record every link, and bring stalled sections back unaided")
 	f.DurationVar(&m.valid, "valid", chain.RevisionLifetime, "how long until the network file must be revised, at most a year")
 }
 
@@ -115,6 +118,12 @@ func (m *amendments) apply(t *chain.Terms, now time.Time) error {
 		}
 	}
 	settle(&t.Threshold, m.threshold, anchors, len(t.Anchors))
+	if m.given("register") {
+		t.Register = m.keepsRegister
+	}
+	if t.Register && m.threshold == 0 {
+		t.Threshold = max(t.Threshold, t.Signers().Quorum())
+	}
 	settle(&t.OfflineThreshold, m.offlineThreshold, offline, len(t.Offline))
 	return m.deal(&old, t)
 }
@@ -218,6 +227,12 @@ func describeRevision(w io.Writer, network *chain.Network, draft *draftFile) {
 	listChanges(w, old.Offline, r.Offline, quorum.PublicKey.String)
 	fmt.Fprintf(w, "  a node needs wire format %d or later to join\n", max(r.LeastWire, 1))
 	describeSeals(w, r.Logs)
+	if r.Register || old.Register {
+		describeRegister(w, "  ", &r.Terms, &network.Params)
+	}
+	if old.Register && !r.SameAnchors(old) {
+		fmt.Fprintln(w, "  keep the earlier anchors running until every section has a new key; stop them once they no longer count")
+	}
 	switch rules, err := ticket.Of(&r.Terms); {
 	case err != nil:
 		fmt.Fprintf(w, "  rules of admission that this program cannot read: %x\n", r.Admission)
@@ -229,6 +244,19 @@ func describeRevision(w io.Writer, network *chain.Network, draft *draftFile) {
 			fmt.Fprintln(w, "  the keys that draw places are new: whoever made this draft could have kept them, and could then choose places")
 		}
 	}
+}
+
+// describeRegister says in two lines what operators gain and risk by keeping the register, or by not keeping it.
+func describeRegister(w io.Writer, indent string, t *chain.Terms, p *chain.Params) {
+	away := span(p.Lifetime - p.Renewal)
+	if !t.Register {
+		fmt.Fprintf(w, "%sThe register is off: a section that is stopped for %s waits for your `lanternet rescue`.\n", indent, away)
+		fmt.Fprintf(w, "%sWith --register it comes back unaided, but all mail stops if the anchors are away for as long.\n", indent)
+		return
+	}
+	fmt.Fprintf(w, "%sThe register is on: a stopped section comes back unaided, if most of its members do.\n", indent)
+	fmt.Fprintf(w, "%sBut all mail stops if %d of the %s are away for %s.\n",
+		indent, len(t.Anchors)-t.Threshold+1, count(len(t.Anchors), "anchor"), away)
 }
 
 func listChanges[T comparable](w io.Writer, before, after []T, name func(T) string) {

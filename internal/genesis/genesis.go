@@ -55,6 +55,8 @@ type Config struct {
 	Valid time.Duration
 	// Limits are the price of a ticket. With none the network is open, so that nodes join at once.
 	Limits ticket.Limits
+	// Register has the anchors keep one. They would have heard of every link, so none may be Stale.
+	Register bool
 }
 
 // Genesis is a formed network. It is safe for concurrent use, and callers must
@@ -140,7 +142,10 @@ func New(config Config) (*Genesis, error) {
 		}
 	}
 	g.root = g.grow(nil, address.Prefix{}, groups)
-	terms.Threshold = len(terms.Anchors)/2 + 1
+	terms.Threshold, terms.Register = len(terms.Anchors)/2+1, config.Register
+	if terms.Register {
+		terms.Threshold = terms.Signers().Quorum()
+	}
 	err := ticket.Deal(&terms, config.Limits, g.secretFor("tickets", quorum.PublicKey{}).Seed())
 	if err != nil {
 		return nil, err

@@ -150,7 +150,7 @@ func (r *reading) takeSalvaged(letter *clientcore.Arrived) {
 func (a *App) drainAll(done func()) {
 	r := &reading{}
 	r.done = func(err error) {
-		if _, refounded := errors.AsType[*clientcore.RefoundedError](err); refounded && len(a.w.ledger.ordered) > 0 {
+		if _, refounded := errors.AsType[*clientcore.RefoundedError](err); refounded && a.w.ledger.refounded() {
 			err = nil // A quorum has nothing more.
 		}
 		if err != nil || slices.ContainsFunc(a.incoming, func(s *Stream) bool { return s.Unread() > 0 }) {

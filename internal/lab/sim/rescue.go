@@ -88,16 +88,20 @@ func (w *World) Order(unreachable ...*Node) *Order {
 // Deliver hands the order to the nodes.
 func (o *Order) Deliver() []survey.Delivery { return o.survey.Deliver(context.Background(), o.Entries) }
 
-// warranted reports whether a link has a quorum's certificate or, if it is a refounding, whether an order names it,
-// its parent has expired, and the anchors have signed it.
+// warranted reports whether a link has a quorum's certificate or, if it is a refounding, whether an order names it or
+// the register allows it, its parent has expired, and the anchors have signed it.
 func (l *ledger) warranted(parent chain.Trusted, link chain.Link) bool {
 	n := l.w.Network
 	link.Parent = parent.Ref.ID
+	if link.Entered {
+		return l.entered(parent, &link)
+	}
 	if link.Kind != chain.Refound {
 		return certified(n.Domain, parent.Roster, link.Digest(n), &link.Certificate)
 	}
 	interim, err := link.Apply(n, parent.Key)
-	if err != nil || !slices.Contains(l.ordered, link.Digest(n)) || parent.Live(n, l.w.Now().Add(n.Params.Skew)) {
+	allowed := err == nil && (slices.Contains(l.ordered, link.Digest(n)) || l.keepsMost(parent, interim[0]))
+	if !allowed || parent.Live(n, l.w.Now().Add(n.Params.Skew)) {
 		return false
 	}
 	return l.signedByAnchors(&chain.Checkpoint{For: interim[0].Ref(n), Under: link.Under, Certificate: link.Certificate})

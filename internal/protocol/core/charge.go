@@ -59,7 +59,7 @@ func (n *node) billFor(in Frame) bill {
 	switch {
 	case in.Host.Local():
 		return bill{}
-	case n.knows(in.From):
+	case n.knows(in.From) || n.register.Fellow(in.From):
 		return bill{payer: payer{in.Host, in.From}}
 	}
 	return bill{payer: payer{host: in.Host}, stranger: true, section: n.atlas.Own().Prefix}
@@ -106,7 +106,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 		b.work += questionWork
 	case *peer.Apply:
 		b.work += dialWork
-	case *peer.Join, *peer.Draw, *peer.Ordered, *peer.Petition:
+	case *peer.Join, *peer.Draw, *peer.Ordered, *peer.Petition, *peer.Register, *peer.Entered:
 		b.work += ticketWork
 	case *peer.Keep, *peer.AskTickets:
 		b.work += questionWork

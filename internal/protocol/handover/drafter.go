@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
+	"github.com/lanternet/lanternet/internal/protocol/registrant"
 	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/protocol/term"
@@ -31,6 +32,7 @@ type drafter struct {
 	roster   *roster.Roster
 	merge    *merge.Merge
 	renewals *recovery.Renewals
+	register *registrant.Registrant
 	reviewer *reviewer
 }
 
@@ -85,6 +87,7 @@ func (d *drafter) draft(r *readiness) *successor.Proposal {
 	if best.Kind != wish && hopeful && inTime {
 		return nil
 	}
+	best.Rebind = d.register.Rebind(best.Kind)
 	return &best
 }
 

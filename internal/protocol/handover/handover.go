@@ -28,6 +28,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/precopy"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
+	"github.com/lanternet/lanternet/internal/protocol/registrant"
 	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/protocol/term"
@@ -50,6 +51,7 @@ type Sources struct {
 	Merge    *merge.Merge
 	Giver    *handoff.Giver
 	Leaders  *leader.Leaders
+	Register *registrant.Registrant
 }
 
 // Handover routes the messages of a handover to its steps, and drives the agreement.
@@ -77,6 +79,7 @@ type Handover struct {
 func New(p term.Parts, sources Sources, host Host) *Handover {
 	h := &Handover{env: p.Env, term: p.Term, parts: p, sources: sources, host: host}
 	h.Schedule = &Schedule{env: p.Env, term: p.Term, roster: sources.Roster, renewals: sources.Recovery.Renewals}
+	h.Schedule.register = sources.Register
 	h.makeSteps(nil)
 	return h
 }
@@ -102,7 +105,7 @@ func (h *Handover) makeSteps(unfinished *compaction) {
 	h.preparer = &preparer{
 		env: e, trust: p.Trust, standing: p.Standing, term: t, host: h.host,
 		recovery: s.Recovery, roster: s.Roster, merge: s.Merge,
-		schedule: h.Schedule, fetcher: h.fetcher, linker: h.linker,
+		register: s.Register, schedule: h.Schedule, fetcher: h.fetcher, linker: h.linker,
 	}
 	h.sealer = &sealer{
 		env: e, atlas: p.Atlas, repair: p.Repair, ledger: p.Ledger, standing: p.Standing, term: t, recovery: s.Recovery,
@@ -120,7 +123,7 @@ func (h *Handover) makeSteps(unfinished *compaction) {
 		reviewer: h.reviewer, linker: h.linker,
 		drafter: &drafter{
 			env: e, atlas: p.Atlas, book: p.Book, term: t, health: s.Health, roster: s.Roster, merge: s.Merge,
-			renewals: s.Recovery.Renewals, reviewer: h.reviewer,
+			renewals: s.Recovery.Renewals, register: s.Register, reviewer: h.reviewer,
 		},
 	}
 }
@@ -170,7 +173,7 @@ func (h *Handover) Copied() {
 	if t.Agreement == nil || t.Decided != nil {
 		return
 	}
-	if _, mirroring := h.sources.Merge.MirrorRoot(); mirroring {
+	if _, mirroring := h.sources.Merge.MirrorRoot(); mirroring || t.Interim() && t.Register != 0 {
 		h.Schedule.Consider()
 	}
 	if t.Phase == term.Sealed {
@@ -183,6 +186,10 @@ func (h *Handover) Copied() {
 // Flush carries out what the agreement wants done.
 func (h *Handover) Flush() {
 	t := h.term
+	if news := h.sources.Register.TakeNews(); news {
+		h.Changed()
+		h.signIfEntered()
+	}
 	for t.Agreement != nil && t.Link == nil && h.mayDrive() {
 		if stirred := t.TakeStir(); !stirred && !t.Precopy.Due() {
 			return
@@ -280,7 +287,17 @@ func (h *Handover) decide(value []byte) {
 	for _, census := range censuses {
 		atlas.PutCensus(h.env.Net, h.env.Store, census)
 	}
-	h.linker.sign(p.Plan, censuses)
+	h.linker.unsigned = &unsignedLink{p.Plan, censuses}
+	h.sources.Register.Submit()
+	h.signIfEntered()
+}
+
+// signIfEntered signs the decided link, unless that has to wait for the register.
+func (h *Handover) signIfEntered() {
+	if link := h.linker.unsigned; link != nil && h.sources.Register.MaySign() {
+		h.linker.unsigned = nil
+		h.linker.sign(link.plan, link.next)
+	}
 }
 
 // outcome reads a decided value.

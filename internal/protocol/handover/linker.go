@@ -32,6 +32,7 @@ type linker struct {
 	merge   *merge.Merge
 	leaders *leader.Leaders
 
+	unsigned *unsignedLink                       // from the decision until the member signs
 	early    map[quorum.PublicKey]*peer.LinkVote // that came before the decision
 	tally    *quorum.Tally
 	collects bool // others send their votes to this node, and wait for the link
@@ -43,6 +44,12 @@ type linker struct {
 	compaction *compaction
 	shares     env.Timer // for how long the link waits to be joint
 	waited     bool      // that timer has run
+}
+
+// unsignedLink is what it takes to sign the decided statement.
+type unsignedLink struct {
+	plan *quorum.Plan
+	next []*chain.Census
 }
 
 // stop ends the term. It returns the shares that are still being gathered, for the next term's linker.
@@ -187,7 +194,9 @@ func (l *linker) addLink(from quorum.PublicKey, linked *peer.Linked) {
 	if lacked := t.Key != nil && linked.Parent == t.Ref.ID && t.Link == nil; lacked && t.Roster.Has(from) {
 		digest := linked.Digest(l.env.Net)
 		expected := t.Decided == nil || t.Decided.Digest(l.env.Net) == digest
-		if expected && l.env.Net.Verify(t.Roster, digest, &linked.Certificate) == nil {
+		// The register's entry is no link while the key is live, and the members must go on signing one.
+		counts := linked.Kind != chain.Refound && !(linked.Entered && l.atlas.Live(t.Key))
+		if expected && counts && linked.Certified(l.env.Net, t.Key) == nil {
 			l.hold(&linked.Link)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
+	"github.com/lanternet/lanternet/internal/protocol/registrant"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
 	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/term"
@@ -28,6 +29,7 @@ type preparer struct {
 	recovery *recovery.Recovery
 	roster   *roster.Roster
 	merge    *merge.Merge
+	register *registrant.Registrant
 	schedule *Schedule
 	fetcher  *fetcher
 	linker   *linker
@@ -93,7 +95,7 @@ func (p *preparer) answer() {
 		if waits := p.copySnapshot(a) || t.Precopy.Holding(); waits && !missed {
 			continue
 		}
-		if able := p.recovery.VoteCheck.PrepareToRequest(); able {
+		if able := p.recovery.VoteCheck.PrepareToRequest() && p.register.MayRequest(); able {
 			p.sendReady(a)
 		}
 	}

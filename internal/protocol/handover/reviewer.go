@@ -98,6 +98,9 @@ func (r *reviewer) timely(p *successor.Proposal) error {
 	if p.Birth.Sub(r.env.Now).Abs() > r.env.Net.Params.Skew || p.Birth.After(p.LatestBirth(t.Trusted)) {
 		return errors.New("the birth time is not now")
 	}
+	if p.Rebind != nil && *p.Rebind != r.env.Net.Register() {
+		return errors.New("the network file names another register")
+	}
 	// Each member checks the tickets itself, or a hostile third could vouch for invented nodes until they were a
 	// quorum.
 	for _, join := range slices.Concat(p.Joins, p.Heirs) {

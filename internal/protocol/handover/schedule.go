@@ -7,6 +7,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
+	"github.com/lanternet/lanternet/internal/protocol/registrant"
 	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/successor"
 	"github.com/lanternet/lanternet/internal/protocol/term"
@@ -49,6 +50,7 @@ type Schedule struct {
 	term     *term.Term
 	roster   *roster.Roster
 	renewals *recovery.Renewals
+	register *registrant.Registrant
 
 	timer      env.Timer
 	wanted     time.Time // when the member first had a reason for a successor in this term
@@ -76,6 +78,9 @@ func (s *Schedule) Consider() {
 	}
 	if wait := s.due(n).Sub(s.env.Now); wait > 0 {
 		s.env.Set(&s.timer, wait, s.Consider)
+		return
+	}
+	if may := s.register.MayBegin(); !may {
 		return
 	}
 	s.tried = n

@@ -18,6 +18,7 @@ const (
 	Aside    = 'a' // keys that the table names or admits, and that the chain's archive lacks, by ID
 	Accounts = 'i' // an anchor's, of tickets, by IP address
 	Stamps   = 'l' // an anchor's logs of stamps
+	Register = 'e' // an anchor's record of each section's latest successor, and its votes on those of expired keys
 	Self     = 'm' // the node's address, clock, votes and standing, by name
 )
 

@@ -31,6 +31,7 @@ func (m *Membership) begin(own atlas.Section) {
 	m.sweeper.Begin()
 	m.Roster.Begin()
 	m.Leaver.Begin()
+	m.Register.Begin()
 	m.Handover.Begin()
 	if last.Key != nil && last.Ref != own.Ref {
 		m.succeed(last)

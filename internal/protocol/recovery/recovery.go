@@ -180,7 +180,7 @@ func (r *Recovery) Prove(c *peer.Contents) {
 func (r *Recovery) Proved(c *peer.Contents) bool {
 	t, net := r.term, r.env.Net
 	if link := c.Link; link != nil {
-		return link.Parent == t.Ref.ID && net.Verify(t.Roster, link.Digest(net), &link.Certificate) == nil
+		return link.Parent == t.Ref.ID && link.Kind != chain.Refound && link.Certified(net, t.Key) == nil
 	}
 	return t.AgreementConfig().Decides(c.Decision)
 }

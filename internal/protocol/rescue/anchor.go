@@ -39,6 +39,9 @@ func (r *Rescue) Petition(from quorum.PublicKey, m *peer.Petition) {
 	if m.Next.Kind == chain.Refound && m.Entry.RefoundsEarly(r.env.Net) && !r.countPetitioner(from, &m.Entry) {
 		return
 	}
+	if permitted := r.register.Permits(parent, &m.Next); !permitted {
+		return
+	}
 	n, place := r.env.Net, kv.Key(kv.Self, []byte("rescue vote "), parent.Ref.ID[:])
 	var last vote
 	voted := kv.Load(r.env.Store, place, &last)

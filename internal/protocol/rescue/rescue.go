@@ -25,6 +25,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/membership"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/register"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -44,6 +45,7 @@ type Rescue struct {
 	trust      *trust.Trust
 	moves      *directory.Directory
 	membership *membership.Membership
+	register   *register.Keeper
 
 	started     time.Time
 	entry       *order.Entry // the latest for the node's section, or nil
@@ -57,8 +59,10 @@ type Rescue struct {
 }
 
 // New restores the part.
-func New(e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory, m *membership.Membership) *Rescue {
-	r := &Rescue{env: e, atlas: a, trust: t, moves: moves, membership: m, started: e.Now, board: board{}}
+func New(
+	e *env.Env, a *atlas.Atlas, t *trust.Trust, moves *directory.Directory, m *membership.Membership, k *register.Keeper,
+) *Rescue {
+	r := &Rescue{env: e, atlas: a, trust: t, moves: moves, membership: m, register: k, started: e.Now, board: board{}}
 	r.petitioners, r.neverLive = map[chain.Ref]quorum.Seats{}, map[quorum.Hash]bool{}
 	if saved := new(order.Entry); kv.Load(e.Store, entryKey, saved) {
 		r.entry = saved

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/atlas/atlastest"
 	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/register"
 	"github.com/lanternet/lanternet/internal/protocol/rescue"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
@@ -30,7 +31,9 @@ func newAnchor(t *testing.T) *anchor {
 	return a
 }
 
-func (a *anchor) restart() { a.rescue = rescue.New(a.Env, a.Atlas, a.Trust, nil, nil) }
+func (a *anchor) restart() {
+	a.rescue = rescue.New(a.Env, a.Atlas, a.Trust, nil, nil, register.New(a.Env, a.Atlas))
+}
 
 // sinceExpiry sets the clock, counting from the expiry of the stopped section's key.
 func (a *anchor) sinceExpiry(d time.Duration) { a.Env.Now = a.stopped.Expiry(a.Env.Net).Add(d) }

@@ -32,6 +32,7 @@ const (
 type Proposal struct {
 	Rule   Rule
 	Kind   chain.Kind
+	Rebind *uint64 // as in the statement
 	Birth  time.Time
 	Joins  []peer.Join
 	Leaves []peer.Leave // in their turn
@@ -239,6 +240,7 @@ func (p *Proposal) Outcome(
 	n *chain.Network, key chain.Trusted, census *chain.Census,
 ) (*chain.Statement, []*chain.Census, error) {
 	statement := &chain.Statement{Parent: key.Ref.ID, Kind: p.Kind, Birth: p.Birth, Roots: p.Roots, Half: p.Half}
+	statement.Rebind = p.Rebind
 	if !key.Allows(p.Kind) {
 		return nil, nil, errors.New("the key cannot be succeeded by a link of this kind")
 	}

@@ -21,8 +21,8 @@ const (
 	firstRule
 )
 
-// statesRule is added to the kind in the encoding of a proposal under PresentRule.
-const statesRule = 64
+// statesRule is added to the kind in the encoding of a proposal under PresentRule, and rebinds if it has a Rebind.
+const statesRule, rebinds = 64, 32
 
 // firstRuleKey is in a store that has come straight from aae01a19.
 var firstRuleKey = kv.Key(kv.Self, []byte("first rule"))
@@ -51,12 +51,21 @@ func (p *Proposal) codeKind(c *wire.Coder) {
 	if p.Rule == PresentRule {
 		coded += statesRule
 	}
-	wire.Small(c, &coded, statesRule+int(chain.LastKind))
+	if p.Rebind != nil {
+		coded += rebinds
+	}
+	wire.Small(c, &coded, statesRule+rebinds+int(chain.LastKind))
 	if c.Reading() {
-		p.Kind, p.Rule = chain.Kind(coded%statesRule), PresentRule
+		p.Kind, p.Rule = chain.Kind(coded%rebinds), PresentRule
 		if coded < statesRule {
 			p.Rule = unstatedRule
 		}
+		if coded&rebinds != 0 {
+			p.Rebind = new(uint64)
+		}
+	}
+	if p.Rebind != nil {
+		c.Uint(p.Rebind)
 	}
 	c.Require(p.Kind <= chain.LastKind, "the kind of link is unknown")
 }

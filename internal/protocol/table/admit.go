@@ -124,7 +124,7 @@ func (t *Table) makers(d *descent, key chain.Trusted) ([]chain.Step, error) {
 		}
 		steps = append(steps, step)
 	}
-	if steps[0].Link.Kind == chain.Refound {
+	if slices.ContainsFunc(steps, func(step chain.Step) bool { return step.Link.ByAnchors() }) {
 		return nil, ErrUnlisted // No quorum has signed it.
 	}
 	if !chain.Make(t.net, steps, key.Ref) {

@@ -1,0 +1,311 @@
+// Package registrant is a member's part in a network that keeps a register. Package register is an anchor's.
+//
+// Under a bound key a member begins a handover only while the anchors answer, and signs the link only once the register
+// has entered its statement. Once the key has expired, the member asks the anchors for the link, and for a refounding
+// if none comes. Under any other key the package sends nothing, sets no timer and holds nothing up.
+package registrant
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/register/entry"
+	"github.com/lanternet/lanternet/internal/protocol/term"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+const (
+	// A member that has sent its intent to the collectors alone sends it to all, if no entry has come after collectFor.
+	collectFor   = time.Second
+	resendIntent = 2 * time.Second
+)
+
+// Registrant is one node's part. It keeps nothing on the disk: the decision is the agreement's, and the anchors repeat
+// their signatures.
+type Registrant struct {
+	term.Parts
+	*filing
+	news bool
+}
+
+// filing is what belongs to one term.
+type filing struct {
+	turns   turns
+	answers answers
+	revival revival
+
+	wanted    time.Time // when the member last wanted to begin a handover, and could not
+	reachable time.Time // when enough anchors last answered
+
+	early    map[quorum.PublicKey]quorum.Signature // intents that came before the decision
+	intents  *quorum.Tally
+	claim    *entry.Claim // once a quorum has signed its intents
+	collects bool
+	resend   env.Timer
+	entry    *entry.Entry
+}
+
+// New returns the part.
+func New(p term.Parts) *Registrant {
+	r := &Registrant{Parts: p}
+	r.filing = r.newFiling()
+	return r
+}
+
+func (r *Registrant) newFiling() *filing {
+	return &filing{
+		turns: turns{env: r.Env, term: r.Term}, answers: answers{env: r.Env, term: r.Term}, revival: revival{Parts: r.Parts},
+	}
+}
+
+// Begin drops what belonged to the last term.
+func (r *Registrant) Begin() {
+	r.turns.stop()
+	r.revival.stop()
+	r.Env.Stop(&r.resend)
+	r.filing = r.newFiling()
+	if t := r.Term; r.bound() && t.Census != nil {
+		r.Env.Set(&r.revival.timer, max(t.Expiry(r.Env.Net).Sub(r.Env.Now), 0), r.pressOn)
+	}
+}
+
+func (r *Registrant) bound() bool { return r.Term.Key != nil && r.Env.Net.Bound(r.Env.Now, r.Term.Key) }
+
+func (r *Registrant) expired() bool { return !r.Env.Now.Before(r.Term.Expiry(r.Env.Net)) }
+
+// TakeNews reports, once, that the answer of MayBegin, MayRequest or MaySign may have changed.
+func (r *Registrant) TakeNews() bool {
+	news := r.news
+	r.news = false
+	return news
+}
+
+// Rebind returns what a proposal should say of its children's register.
+func (r *Registrant) Rebind(kind chain.Kind) *uint64 {
+	if wanted := r.Env.Net.Register(); wanted != r.Term.Register && kind != chain.Yield {
+		return &wanted
+	}
+	return nil
+}
+
+// MayBegin reports whether the member may wake the agreement, and otherwise works towards that.
+// A section that sealed while the anchors were away would stop at once, and not only when its key expires.
+func (r *Registrant) MayBegin() bool {
+	if !r.bound() || r.Term.Agreement.Active() {
+		return true
+	}
+	if r.expired() {
+		return r.MayRequest()
+	}
+	if r.Env.Now.Sub(r.reachable) <= r.Env.Net.Params.Silence {
+		return true
+	}
+	r.wanted = r.Env.Now
+	r.turns.start(r.ask)
+	return false
+}
+
+// MayRequest reports whether the member may ask to close its key, and otherwise works towards that.
+func (r *Registrant) MayRequest() bool {
+	return !r.bound() || r.revival.gather(func() { r.news = true })
+}
+
+// MaySign reports whether the member may sign the link of the statement that it has decided.
+func (r *Registrant) MaySign() bool {
+	n := r.Env.Net
+	return !r.bound() || r.entry != nil && r.entry.Statement.Digest(n) == r.Term.Decided.Digest(n)
+}
+
+// Submit puts the decided statement to the register, if the key is bound.
+func (r *Registrant) Submit() {
+	if !r.bound() {
+		return
+	}
+	t, n := r.Term, r.Env.Net
+	digest := entry.IntentDigest(n, t.Decided.Digest(n))
+	r.intents = n.NewTally(t.Roster, digest)
+	for _, member := range t.Roster {
+		if signature, came := r.early[member]; came {
+			r.intents.Add(member, signature)
+		}
+	}
+	intent := &peer.Intent{Key: t.Ref, Signature: r.Env.Sign(digest)}
+	collectors, relied := t.Agreement.Collectors()
+	r.collects = collectors.Has(t.Roster.Seat(r.Env.Self.Key))
+	if !relied {
+		r.retransmit(intent)
+		return
+	}
+	for seat := range collectors.All() {
+		r.Env.Promise(t.Members[seat].Contact, intent)
+	}
+	r.Env.Set(&r.resend, collectFor+r.Env.LoadSlack()/2, func() { r.retransmit(intent) })
+}
+
+// retransmit gives all members the intent, until there is an entry.
+func (r *Registrant) retransmit(intent *peer.Intent) {
+	if r.entry != nil || r.Term.Link != nil || !r.bound() {
+		r.news = true
+		return
+	}
+	r.Env.PromiseAll(r.Term.Members, &peer.Intent{Key: intent.Key, Signature: intent.Signature, Again: true})
+	r.Env.Set(&r.resend, r.Env.Jitter(resendIntent+r.Env.LoadSlack()), func() { r.retransmit(intent) })
+}
+
+// Intent counts a member's intent, and asks the anchors once a quorum has signed.
+func (r *Registrant) Intent(from quorum.PublicKey, m *peer.Intent) {
+	t := r.Term
+	switch {
+	case m.Key.Generation < t.Ref.Generation && m.Again:
+		r.Trust.SendHello(from) // The sender is sealed until it hears of the new key.
+	case m.Key != t.Ref || !t.Roster.Has(from) || !r.bound():
+	case t.Link != nil && m.Again:
+		r.Env.Send(chain.Contact{Key: from}, &peer.Linked{Link: *t.Link})
+	case r.entry != nil && m.Again:
+		r.Env.Send(chain.Contact{Key: from}, &peer.Entered{Entry: *r.entry})
+	case r.intents == nil && r.early == nil:
+		r.early = map[quorum.PublicKey]quorum.Signature{from: m.Signature}
+	case r.intents == nil:
+		r.early[from] = m.Signature
+	case r.claim == nil:
+		r.intents.Add(from, m.Signature)
+		r.file()
+	}
+}
+
+// file makes the claim, if it can yet.
+func (r *Registrant) file() {
+	t := r.Term
+	certificate, whole := r.intents.Certificate(t.Roster.Quorum())
+	if !whole {
+		return
+	}
+	claim := &entry.Claim{Succession: entry.Succession{Parent: *t.Key, Statement: *t.Decided}, Intents: &certificate}
+	if t.Decided.Kind == chain.Absorb {
+		sibling := r.Atlas.Head(t.Prefix.Sibling().First())
+		yield, accepted := r.Atlas.Successor(sibling.Ref.ID)
+		if !accepted {
+			return // Those that prevoted have it.
+		}
+		claim.Yield = &chain.Step{Parent: *sibling.Key, Link: *yield}
+	}
+	r.claim = claim
+	r.turns.stop()
+	if r.collects {
+		r.ask()
+	}
+	r.turns.start(r.ask)
+}
+
+// ask sends the anchors the request that the section needs answered, and reports whether there is one.
+func (r *Registrant) ask() (needed bool) {
+	switch lately := r.Env.Now.Sub(r.wanted) <= r.Env.Net.Params.Silence; {
+	case !r.bound():
+		r.news = true
+		return false
+	case r.expired():
+	case r.claim != nil && r.entry == nil && r.Term.Link == nil:
+	case r.claim == nil && lately && r.reachable.Before(r.wanted):
+	default:
+		return false
+	}
+	r.toAnchors(&peer.Register{Key: r.Term.Ref, Home: r.Atlas.Home(), Claim: r.claim})
+	return true
+}
+
+func (r *Registrant) toAnchors(m peer.Message) {
+	if anchors, _ := r.Env.Net.Registrar(r.Env.Now, r.Term.Key); anchors != nil {
+		for _, anchor := range anchors.Contacts() {
+			r.Env.Send(anchor, m)
+		}
+	}
+}
+
+// pressOn runs from the key's expiry on.
+func (r *Registrant) pressOn() {
+	if !r.bound() {
+		return
+	}
+	patience := entry.Patience(r.Env.Net)
+	r.Env.Set(&r.revival.timer, r.Env.Jitter(patience/4), r.pressOn)
+	if !r.expired() || !r.Standing.Listed() {
+		return
+	}
+	r.turns.start(r.ask)
+	if request := r.revival.plea(); request != nil {
+		request.Claim = r.claim
+		r.toAnchors(request)
+	}
+	r.news = true
+}
+
+// Reachable takes an anchor's word, or those that another member has gathered.
+func (r *Registrant) Reachable(from quorum.PublicKey, m *peer.Reachable) {
+	if m.Key != r.Term.Ref || !r.bound() || r.Env.Now.Sub(r.reachable) < term.Tick(r.Env) {
+		return
+	}
+	words := r.answers.addWords(from, m.Words)
+	if words == nil {
+		return
+	}
+	r.reachable, r.news = r.Env.Now, true
+	if len(m.Words) < len(words) || !r.Term.Roster.Has(from) {
+		r.Env.SendAll(r.Term.Members, &peer.Reachable{Key: m.Key, Words: words})
+	}
+}
+
+// Registered takes an anchor's signatures. It hands round the entry, or the link from an expired key, once there are
+// enough. It returns that link with its checkpoint, for the node's own handover.
+func (r *Registrant) Registered(from quorum.PublicKey, m *peer.Registered) []*peer.Linked {
+	if m.Statement.Parent != r.Term.Ref.ID || !r.bound() {
+		return nil
+	}
+	made, checkpoints := r.answers.addRegistered(from, m)
+	if made == nil {
+		return nil
+	}
+	if r.entry == nil {
+		r.entry, r.news = made, true
+		r.Env.SendAll(r.Term.Members, &peer.Entered{Entry: *made})
+		for _, anchor := range r.keepers() {
+			r.Env.Send(anchor.Contact, &peer.Entered{Entry: *made})
+		}
+	}
+	if len(checkpoints) == 0 || !r.expired() {
+		return nil
+	}
+	r.answers.forget()
+	return r.revival.publish(made, checkpoints, r.keepers())
+}
+
+// keepers returns the anchors of the key's register, and those of the latest revision.
+func (r *Registrant) keepers() (nodes []chain.Node) {
+	anchors, _ := r.Env.Net.Registrar(r.Env.Now, r.Term.Key)
+	for _, anchor := range slices.Concat(anchors.Contacts(), r.Env.Net.Latest().Contacts()) {
+		nodes = append(nodes, chain.Node{Contact: anchor})
+	}
+	return term.Distinct(nodes)
+}
+
+// Entered takes the entry of the term's key from another member.
+func (r *Registrant) Entered(m *peer.Entered) {
+	if m.Statement.Parent != r.Term.Ref.ID || r.entry != nil || !r.bound() {
+		return
+	}
+	if err := m.Check(r.Env.Net, r.Env.Now); err != nil {
+		r.Env.Reject("entry of the register", err)
+		return
+	}
+	r.entry, r.news = &m.Entry, true
+}
+
+// Overtaken takes an anchor's word for a later key, and trusts that key once enough anchors agree.
+func (r *Registrant) Overtaken(from quorum.PublicKey, m *peer.Overtaken) {
+	later := m.Key.Generation > r.Term.Ref.Generation && m.Key.Prefix.Contains(r.Atlas.Home())
+	if later && r.bound() && r.expired() && r.answers.addOvertaken(from, m) {
+		r.Atlas.TakeOrdered(&m.Key)
+	}
+}
