@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/protocol/register/entry"
+	register "github.com/lanternet/lanternet/internal/protocol/register/entry"
 )
 
 // newRegistered is a stricken network that keeps the register. Its first four nodes are the anchors.
@@ -25,7 +25,7 @@ func (s *stricken) overnight() time.Duration { return 3 * s.Network.Params.Lifet
 
 // untilRefounded is the most that a refounding takes from now: the key's life, the wait for the absent, a handover.
 func (s *stricken) untilRefounded() time.Duration {
-	return s.Network.Params.Lifetime + 2*entry.Patience(s.Network) + Deadline
+	return s.Network.Params.Lifetime + 2*register.Patience(s.Network) + Deadline
 }
 
 // finishUnaided also demands that no person has stepped in, and that so many sections were refounded.
