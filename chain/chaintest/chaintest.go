@@ -20,11 +20,12 @@ import (
 
 // Config describes a network. The zero value is usable.
 type Config struct {
-	Name    string
-	Seats   int           // in every section; 4 by default
-	Params  chain.Params  // chain.DefaultParams by default
-	Scheme  quorum.Scheme // quorum.Ed25519 by default
-	Founded time.Time     // the start of 2030 by default
+	Register bool // the network keeps one, and so needs all three anchors
+	Name     string
+	Seats    int           // in every section; 4 by default
+	Params   chain.Params  // chain.DefaultParams by default
+	Scheme   quorum.Scheme // quorum.Ed25519 by default
+	Founded  time.Time     // the start of 2030 by default
 }
 
 // Builder grows one network's history.
@@ -71,6 +72,9 @@ func New(config Config) *Builder {
 	charter.Founders = b.fill(address.Prefix{}, nil).Members
 	charter.First = chain.Terms{Number: 1, Expires: config.Founded.AddDate(20, 0, 0), Retires: config.Founded}
 	b.NewAnchors(&charter.First)
+	if config.Register {
+		charter.First.Register, charter.First.Threshold = true, len(charter.First.Anchors)
+	}
 	b.NewOfflineKeys(&charter.First)
 	b.Network = must(chain.NewNetwork(charter, config.Scheme))
 	b.keep(b.Network.GenesisCensus())

@@ -50,6 +50,9 @@ func (b *Builder) Sign(key chain.Trusted, s chain.Statement) chain.Link {
 // record signs a statement and adds it to Links.
 func (b *Builder) record(key chain.Trusted, s chain.Statement) *chain.Statement {
 	s.Parent, s.Birth = key.Ref.ID, chain.Millis(b.Now)
+	if register := b.Network.Register(); register != key.Register && s.Kind != chain.Yield {
+		s.Rebind = &register
+	}
 	if b.Rooted {
 		s.Roots[0] = sha256.Sum256(append(s.Parent[:], 0))
 	}
@@ -105,6 +108,16 @@ func (b *Builder) Refounding(key chain.Trusted, survivors int, changes ...func(*
 	interim.Origins = []quorum.Hash{s.Digest(b.Network)}
 	interim.Roster, interim.Census = slices.Concat(census.Roster(), s.Children[0].Added), s.Children[0].Census
 	return chain.Link{Statement: s, Certificate: b.Checkpoint(interim.Ref(b.Network)).Certificate}
+}
+
+// Entered returns a link from a key with the entry of that key's register in place of its certificate.
+func (b *Builder) Entered(key chain.Trusted, link chain.Link) chain.Link {
+	terms := &b.Network.First
+	if key.Register > 1 {
+		terms = &b.Network.Revisions()[key.Register-2].Terms
+	}
+	digest := chain.EntryDigest(b.Network, link.Digest(b.Network))
+	return chain.Link{Statement: link.Statement, Certificate: b.Certify(terms.Signers(), terms.Threshold, digest), Entered: true}
 }
 
 // Refound founds a section again from its first so many members, and returns the interim key.

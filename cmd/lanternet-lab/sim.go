@@ -55,6 +55,8 @@ func simCommand() *cobra.Command {
 			known := sim.Faults()
 			if draw.Overload {
 				known = sim.Triggers()
+			} else if draw.Register {
+				known = append(known, sim.Disasters()...)
 			} else if draw.Turmoil {
 				known = append(known, sim.Upheavals()...)
 			} else if draw.Users {
@@ -89,6 +91,8 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
 	flags.BoolVar(&draw.Overload, "overload", false, "overload shared hosts by "+strings.Join(sim.Triggers(), ", ")+", and demand that the network drains afterwards")
 	flags.BoolVar(&draw.Turmoil, "turmoil", false, "draw small networks that split and merge under dense faults, with clients that are restarted, restored and wiped")
+	flags.BoolVar(&draw.Register, "register", false, "draw networks that keep the register and have no operator, with the further faults "+
+		strings.Join(sim.Disasters(), ", "))
 	flags.BoolVar(&draw.Jobs, "jobs", false, "like --users, but the clients send jobs to a work queue")
 	flags.BoolVar(&draw.Users, "users", false, "draw clients with devices, files, rules and stamps, and the faults "+
 		strings.Join(sim.ClientFaults(), ", "))

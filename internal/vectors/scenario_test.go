@@ -129,7 +129,11 @@ func newVerifier(t *testing.T, n *chain.Network, reach chain.Reach) *chain.Verif
 }
 
 func newStage(t *testing.T, reach chain.Reach) *stage {
-	s := &stage{Builder: chaintest.New(chaintest.Config{Name: "vectors"}), t: t}
+	return newStageOf(t, chaintest.Config{Name: "vectors"}, reach)
+}
+
+func newStageOf(t *testing.T, config chaintest.Config, reach chain.Reach) *stage {
+	s := &stage{Builder: chaintest.New(config), t: t}
 	s.v = newVerifier(t, s.Network, reach)
 	s.Advance(24 * time.Hour)
 	s.SplitTo(3)

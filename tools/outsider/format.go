@@ -110,6 +110,7 @@ func loadNetwork(file []byte) {
 			OfflineThreshold  uint64 `json:"offline_threshold"`
 			LeastWire         uint64 `json:"least_wire"`
 			Admission         string
+			Register          bool
 		}
 	}
 	check(json.Unmarshal(file, &f))
@@ -132,14 +133,18 @@ func loadNetwork(file []byte) {
 	for _, a := range r.Anchors {
 		n.Anchors, terms = append(n.Anchors, H(unhex(a.Signer))), cat(terms, unhex(a.Signer), unhex(a.Key), spec.Text(a.Endpoint), spec.Text(a.API))
 	}
-	terms = cat(terms, spec.Uint(r.Threshold), spec.Uint(uint64(len(r.Offline))), unhex(strings.Join(r.Offline, "")), spec.Uint(r.OfflineThreshold), spec.Uint(r.LeastWire), spec.Text(string(unhex(r.Admission))))
+	var bound uint64
+	if n.Register = r.Register; r.Register {
+		bound = 1
+	}
+	terms = cat(terms, spec.Uint(r.Threshold+128*bound), spec.Uint(uint64(len(r.Offline))), unhex(strings.Join(r.Offline, "")), spec.Uint(r.OfflineThreshold), spec.Uint(r.LeastWire), spec.Text(string(unhex(r.Admission))))
 	n.Lifetime, n.Grace, n.Skew, n.Threshold, n.MaxSeats = ms["lifetime"], ms["grace"], ms["skew"], int(r.Threshold), int(f.Params["max_seats"].(float64))
 	n.MinSeats, n.splitSeats = int(f.Params["min_seats"].(float64)), int(f.Params["split_seats"].(float64))
 	born := uint64(f.Founded.UnixMilli())
 	network.ID = H{}
 	network.ID = digest("network", spec.Text(f.Name), params, spec.Uint(born), c.enc(), terms)
 	n.Revision, n.Founders = digest("revision", terms), c.roster()
-	n.first = network.Named(Key{Birth: born, Roster: c.roster(), Census: digest("census", c.enc())})
+	n.first = network.Named(Key{Birth: born, Roster: c.roster(), Census: digest("census", c.enc()), Register: bound})
 }
 
 // status is what the checker uses of the Status call.

@@ -30,20 +30,25 @@ const Pledge: typeof Written = {
   write: Written.write,
 };
 
-const [hasPledge, hasRefounded] = [1, 2];
-const Has = atMost(hasPledge | hasRefounded);
+const [hasPledge, hasRefounded, hasRegister] = [1, 2, 4];
+const Has = atMost(hasPledge | hasRefounded | hasRegister);
 
-/** What few keys have. Mail that had its receipt before a section was `refounded` may be missing from it. */
-const Rarities: Codec<{ pledge: Decoded<typeof Pledge> | undefined; refounded?: number }> = {
+/** What few keys have. Mail that had its receipt before a section was `refounded` may be missing from it. `register` is a revision's number. */
+const Rarities: Codec<{ pledge: Decoded<typeof Pledge> | undefined; refounded?: number; register?: bigint }> = {
   read(from) {
     const has = Has.read(from);
     const pledge = has & hasPledge ? Pledge.read(from) : undefined;
-    return has & hasRefounded ? { pledge, refounded: time.read(from) } : { pledge };
+    const rare = has & hasRefounded ? { pledge, refounded: time.read(from) } : { pledge };
+    if (!(has & hasRegister)) return rare;
+    const register = uint.read(from);
+    must(register > 0n, "an empty register");
+    return { ...rare, register };
   },
-  write(to, { pledge, refounded }) {
-    Has.write(to, (pledge ? hasPledge : 0) | (refounded === undefined ? 0 : hasRefounded));
+  write(to, { pledge, refounded, register }) {
+    Has.write(to, (pledge ? hasPledge : 0) | (refounded === undefined ? 0 : hasRefounded) | (register ? hasRegister : 0));
     if (pledge) Pledge.write(to, pledge);
     if (refounded !== undefined) time.write(to, refounded);
+    if (register) uint.write(to, register);
   },
 };
 
@@ -76,36 +81,67 @@ type Diff = Decoded<typeof Diff>;
 const Half = struct({ pledge0: Hash, pledge1: Hash, yield: Hash });
 export type Half = Decoded<typeof Half>;
 
-const Opening = struct({ parent: Hash, kind: oneOf("renew", "change", "split", "ask", "accept", "yield", "absorb", "refound"), birth: time });
-type Kind = Decoded<typeof Opening>["kind"];
+const kinds = ["renew", "change", "split", "ask", "accept", "yield", "absorb", "refound"] as const;
+type Kind = (typeof kinds)[number];
+
+/** These are added to the kind of a statement that has `rebind`, and of a link that is `entered`. */
+const [rebinds, isEntered] = [16, 32];
+const MarkedKind = atMost(isEntered + rebinds + kinds.length - 1);
 const diffCount = { renew: 0, change: 1, split: 2, ask: 1, accept: 1, yield: 0, absorb: 1, refound: 1 };
 
-export type Statement = Decoded<typeof Opening> & { roots: Hex[]; diffs: Diff[]; half?: Half; under?: Hex };
+/** `rebind` is the children's register, or 0 for none. Without it they have their parent's. */
+export type Statement = { parent: Hex; kind: Kind; birth: number; roots: Hex[]; diffs: Diff[]; half?: Half; under?: Hex; rebind?: bigint };
+
+function readStatement(from: Reader): { statement: Statement; entered?: true } {
+  const [parent, marked] = [Hash.read(from), MarkedKind.read(from)];
+  const kind = kinds[marked % rebinds];
+  must(kind, "the kind of link is unknown");
+  must(marked < rebinds || kind !== "refound", "a refounding neither rebinds nor has an entry");
+  must(!(marked & rebinds) || kind !== "yield", "a yield cannot rebind");
+  const opening = { parent, kind, ...(marked & rebinds ? { rebind: uint.read(from) } : {}), birth: time.read(from) };
+  const roots = Array.from({ length: kind === "split" ? 2 : 1 }, () => Hash.read(from));
+  const diffs = Array.from({ length: diffCount[kind] }, () => Diff.read(from));
+  const half = kind === "yield" || kind === "absorb" ? Half.read(from) : undefined;
+  const statement = { ...opening, roots, diffs, half, ...(kind === "refound" && { under: Hash.read(from) }) };
+  return marked >= isEntered ? { statement, entered: true } : { statement };
+}
+
+function writeStatement(to: Writer, statement: Statement, entered = false): void {
+  Hash.write(to, statement.parent);
+  MarkedKind.write(to, kinds.indexOf(statement.kind) + (statement.rebind === undefined ? 0 : rebinds) + (entered ? isEntered : 0));
+  if (statement.rebind !== undefined) uint.write(to, statement.rebind);
+  time.write(to, statement.birth);
+  for (const root of statement.roots) Hash.write(to, root);
+  for (const diff of statement.diffs) Diff.write(to, diff);
+  if (statement.half) Half.write(to, statement.half);
+  if (statement.under) Hash.write(to, statement.under);
+}
+
 export const Statement: Codec<Statement> = {
   read(from) {
-    const opening = Opening.read(from);
-    const roots = Array.from({ length: opening.kind === "split" ? 2 : 1 }, () => Hash.read(from));
-    const diffs = Array.from({ length: diffCount[opening.kind] }, () => Diff.read(from));
-    const half = opening.kind === "yield" || opening.kind === "absorb" ? Half.read(from) : undefined;
-    return { ...opening, roots, diffs, half, ...(opening.kind === "refound" && { under: Hash.read(from) }) };
+    const { statement, entered } = readStatement(from);
+    must(!entered, "only a link is entered");
+    return statement;
   },
-  write(to, statement) {
-    Opening.write(to, statement);
-    for (const root of statement.roots) Hash.write(to, root);
-    for (const diff of statement.diffs) Diff.write(to, diff);
-    if (statement.half) Half.write(to, statement.half);
-    if (statement.under) Hash.write(to, statement.under);
-  },
+  write: (to, statement) => writeStatement(to, statement),
 };
 
-export const Link = struct({ statement: Statement, certificate: Certificate });
-export type Link = Decoded<typeof Link>;
+/** The certificate of a link that is `entered` is the register's entry, and not the members'. */
+export type Link = { statement: Statement; certificate: Certificate; entered?: true };
+export const Link: Codec<Link> = {
+  read: (from) => ({ ...readStatement(from), certificate: Certificate.read(from) }),
+  write(to, { statement, certificate, entered }) {
+    writeStatement(to, statement, entered);
+    Certificate.write(to, certificate);
+  },
+};
 
 const [wholeLink, shortRenewal, shortChange] = [0, 1, 2];
 const Form = atMost(shortChange + 32);
 
 /** How a link of a proof is written after another. */
-function formOf({ statement: { parent, kind, birth, diffs }, certificate }: Link, previous?: Link): number {
+function formOf({ statement: { parent, kind, birth, diffs, rebind }, certificate, entered }: Link, previous?: Link): number {
+  if (entered || rebind !== undefined) return wholeLink;
   if (!previous || parent !== zeros || birth < previous.statement.birth || !certificate.key) return wholeLink;
   return kind === "renew" ? shortRenewal : kind === "change" ? shortChange + diffs[0]!.added.length : wholeLink;
 }
@@ -275,7 +311,8 @@ export function vouchDigest(network: Network, vouch: Vouch): Hex {
 export function firstKey(network: Network): NamedKey {
   const { founded, founders } = network;
   const [roster, census] = [founders.members.map(({ key }) => key), censusDigest(network, founders)];
-  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined });
+  const register = network.revisions[0]!.register && { register: 1n };
+  return named(network, { prefix: "", generation: 0n, birth: founded, roster, census, root: zeros, origins: [], pledge: undefined, ...register });
 }
 
 /** Whether a link of some kind may succeed a key. */
@@ -308,6 +345,7 @@ export function checkLink(network: Network, parent: Key, link: Link): void {
 /** Checks a link's certificate. That of a refounding is the anchors' checkpoint for its key, and outlasts their revision. */
 function checkSigners(network: Network, parent: Key, link: Link): void {
   const { certificate, statement: { under, birth, diffs } } = link;
+  if (link.entered) return checkEntry(network, parent, link);
   if (!under) return checkCertificate(certificate, parent.roster, linkDigest(network, link));
   const terms = network.revisions.find(({ id }) => id === under);
   must(terms, "a refounding names an unknown revision of the network file");
@@ -317,20 +355,33 @@ function checkSigners(network: Network, parent: Key, link: Link): void {
   checkCertificate(certificate, terms.anchors.map(({ signer }) => signer), signed, terms.threshold);
 }
 
-/** Whether a link can be a candidate yet. A refounding must not be a rival to the link of a live key. */
-export function judged(network: Network, now: number, parent: Key, { statement: { under } }: Link): boolean {
-  return !under || (now >= parent.birth + network.lifetime && network.revisions.some(({ id }) => id === under));
+/** Checks that the anchors of a key's register have entered a link. That too outlasts their revision. */
+function checkEntry(network: Network, parent: Key, link: Link): void {
+  const terms = network.revisions.find(({ number }) => number === parent.register);
+  must(terms?.register, "a link is entered, but its key is in no known register");
+  const signed = digest(network.id, "register-entry", Hash, linkDigest(network, link));
+  checkCertificate(link.certificate, terms.anchors.map(({ signer }) => signer), signed, terms.threshold);
+}
+
+const byAnchors = ({ statement, entered }: Link): boolean => Boolean(entered || statement.under);
+
+/** Whether a link can be a candidate yet. The anchors' must not be a rival to the link of a live key. */
+export function judged(network: Network, now: number, parent: Key, link: Link): boolean {
+  const known = link.entered ? (parent.register ?? 0n) <= latest(network).number : network.revisions.some(({ id }) => id === link.statement.under);
+  return !byAnchors(link) || (known && now >= parent.birth + network.lifetime);
 }
 
 const rosterAfter = (parent: Key, diff: Diff) => [...diff.kept.map((seat) => parent.roster[seat]!), ...diff.added];
 
 /** What a valid link makes of its parent. That of an absorption is not a whole key yet. */
 function successors(network: Network, parent: Key, link: Link): Key[] {
-  const { kind, birth, roots, diffs } = link.statement;
+  const { kind, birth, roots, diffs, rebind } = link.statement;
   const origin = linkDigest(network, link);
   const pledge = kind === "ask" || kind === "accept" ? { digest: origin, absorbs: kind === "accept" } : parent.pledge;
   const dates = kind === "refound" ? { refounded: birth } : { birth };
-  const child = { ...parent, generation: parent.generation + 1n, ...dates, origins: [origin], pledge };
+  const child: Key = { ...parent, generation: parent.generation + 1n, ...dates, origins: [origin], pledge };
+  if (rebind) child.register = rebind;
+  else if (rebind === 0n) delete child.register;
   if (kind === "renew") return [{ ...child, root: roots[0]! }];
   return diffs.map((diff, bit) => ({
     ...child,
@@ -412,6 +463,6 @@ export function checkFork(network: Network, { key, first, second }: Fork): Hex[]
     must(link.statement.parent === named(network, key).id, "a fork's link is from another key");
     checkSigners(network, key, link);
   }
-  if (first.statement.under || second.statement.under) return []; // no member has signed a refounding
+  if (byAnchors(first) || byAnchors(second)) return []; // no member has signed that one
   return key.roster.filter((_, seat) => [first, second].every((link) => link.certificate.signers.includes(seat)));
 }

@@ -43,7 +43,7 @@ export interface Network {
 export function parseNetwork(text: string): Network {
   const parsed = JSON.parse(text.trimStart()); // which drops a byte order mark
   const version = parsed?.version;
-  must([2, 3].includes(version), `the network file has version ${version}, and this client reads version 2 or 3`);
+  must([2, 3, 4].includes(version), `the network file has version ${version}, and this client reads versions 2 to 4`);
   const file = fields(parsed, "version", "name", "founded", "params", "founders", "revisions");
   const params = parseParams(file.params);
   const founded = Date.parse(file.founded);
@@ -81,15 +81,17 @@ function parseFounder(value: unknown): Node {
 function parseRevision(value: unknown, index: number): Revision {
   const r = fields(
     value, "number", "expires", "retires", "threshold", "anchors", "offline_threshold", "offline", "least_wire",
-    "admission", "logs", "signatures",
+    "admission", "logs", "register", "signatures",
   );
   must(r.number === index + 1, "the network file's revisions must be numbered in order");
+  must([undefined, true, false].includes(r.register), "a revision's register must be true or false");
   const revision = {
     number: BigInt(r.number), expires: Date.parse(r.expires), retires: Date.parse(r.retires),
     anchors: (r.anchors as unknown[]).map(parseAnchor), threshold: r.threshold,
     offline: (r.offline as string[]).map((key) => key.toLowerCase()), offlineThreshold: r.offline_threshold,
     leastWire: r.least_wire ?? 0, admission: hex.decode(r.admission ?? ""),
     ...(r.logs && { logs: (r.logs as unknown[]).map(parseLogHead) }),
+    ...(r.register && { register: true }),
     signatures: ((r.signatures ?? []) as unknown[]).map(parseSignature),
   };
   encode(Revision, revision); // which throws if anything is out of range

@@ -10,31 +10,32 @@ export const maxRevisions = 32;
 
 const Anchor = struct({ signer: Hash, key: Hash, endpoint: bytes(128), api: bytes(128) });
 
-/** Is added to the threshold in the encoding of terms that list logs. */
-const hasLogs = 64;
+/** These are added to the threshold in the encoding of terms that list logs, and of those that keep the register. */
+const [hasLogs, hasRegister] = [64, 128];
 
 const Fields = struct({
-  number: uint, expires: time, retires: time, anchors: list(Anchor, 32), threshold: atMost(hasLogs + 32),
+  number: uint, expires: time, retires: time, anchors: list(Anchor, 32), threshold: atMost(hasRegister + hasLogs + 32),
   offline: Roster, offlineThreshold: atMost(32), leastWire: atMost(65535), admission: bytes(4096),
 });
 
 /** The heads of the anchors' logs of stamps, which a revision seals. */
 const Logs = list(struct({ size: atMost(2 ** 40), root: Hash }), 32);
 
-export type Terms = Decoded<typeof Fields> & { logs?: Decoded<typeof Logs> };
+export type Terms = Decoded<typeof Fields> & { logs?: Decoded<typeof Logs>; register?: boolean };
 export const Terms: Codec<Terms> = {
   read(from) {
     const fields = Fields.read(from);
     const threshold = fields.threshold % hasLogs;
     must(threshold <= 32, "the threshold is too large");
-    if (fields.threshold < hasLogs) return fields;
+    const terms = { ...fields, threshold, ...(fields.threshold >= hasRegister && { register: true }) };
+    if (!(fields.threshold & hasLogs)) return terms;
     const logs = Logs.read(from);
     must(logs.length > 0, "the list of logs is empty");
-    return { ...fields, threshold, logs };
+    return { ...terms, logs };
   },
-  write(to, { logs = [], ...fields }) {
+  write(to, { logs = [], register, ...fields }) {
     must(fields.threshold <= 32, "the threshold is too large");
-    Fields.write(to, { ...fields, threshold: fields.threshold + (logs.length > 0 ? hasLogs : 0) });
+    Fields.write(to, { ...fields, threshold: fields.threshold + (logs.length > 0 ? hasLogs : 0) + (register ? hasRegister : 0) });
     if (logs.length > 0) Logs.write(to, logs);
   },
 };
@@ -63,10 +64,11 @@ export const latest = ({ revisions }: Revised) => revisions.at(-1)!;
 export const anchorAPIs = (network: Revised): string[] => latest(network).anchors.map(({ api }) => new TextDecoder().decode(api));
 
 /** Checks what does not depend on who has signed. */
-export function checkTerms({ founders }: Pick<Revised, "founders">, { anchors, threshold, offline, offlineThreshold }: Terms): void {
+export function checkTerms({ founders }: Pick<Revised, "founders">, { anchors, threshold, offline, offlineThreshold, register }: Terms): void {
   const most = (needed: number, of: Hex[]) => validRoster(of) && 2 * needed > of.length && needed <= of.length;
   const [signers, nodes] = [anchors.map(({ signer }) => signer), anchors.map(({ key }) => key)];
   must(most(threshold, signers) && validRoster(nodes), "anchors must be distinct, and a checkpoint must need most of them");
+  must(!register || 3 * threshold > 2 * signers.length, "with the register, a checkpoint must need over two thirds of the anchors");
   must(most(offlineThreshold, offline), "offline keys must be distinct, and a revision must need most of them");
   must([...nodes, ...signers, ...offline].every(soundKey), "an anchor's or an offline key is not sound");
   const nodeKeys = new Set([...founders.members.map(({ key }) => key), ...nodes]);

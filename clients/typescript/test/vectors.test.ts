@@ -52,7 +52,7 @@ describe("encoding", () => {
 
   test("a network file with anything unknown is refused", () => {
     const { params, revisions: [first, second] } = golden.network;
-    for (const change of [{ version: 4 }, { extra: 1 }, { revisions: [{ ...first, threshold: 1 }] }, { revisions: [second] }, { revisions: [first, { ...second, least_wire: 9 }] }, { params: { ...params, grace: "2 m" } }]) {
+    for (const change of [{ version: 5 }, { extra: 1 }, { revisions: [{ ...first, threshold: 1 }] }, { revisions: [second] }, { revisions: [first, { ...second, least_wire: 9 }] }, { params: { ...params, grace: "2 m" } }]) {
       assert.throws(() => parseNetwork(JSON.stringify({ ...golden.network, ...change })), InvalidError);
     }
   });
@@ -129,8 +129,10 @@ describe("encoding", () => {
   }
 });
 
-describe("attacks", () => {
-  const attacks = vectors("attacks");
+describe("attacks", () => scenarios(vectors("attacks")));
+describe("the register", () => scenarios(vectors("register")));
+
+function scenarios(attacks: any) {
   const network = parseNetwork(JSON.stringify(attacks.network));
 
   test("a verifier asks about its clock only if that is behind, and a key has expired", () => {
@@ -174,7 +176,7 @@ describe("attacks", () => {
       assert.deepEqual([restarted.heads, restarted.memory], [verifier.heads, verifier.memory]);
     });
   }
-});
+}
 
 describe("identities and encryption", () => {
   const golden = vectors("client");

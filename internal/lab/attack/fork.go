@@ -127,6 +127,7 @@ func (f *forker) hear(from quorum.PublicKey, message peer.Message) peer.Message 
 		f.count("heard itself reported")
 	}
 	f.overhearWord(from, message)
+	f.overhearEntry(message)
 	return f.peddler.hear(from, message)
 }
 
@@ -134,6 +135,7 @@ func (f *forker) tick() {
 	f.peddler.tick()
 	tip := f.tip()
 	f.peddleRoots(tip)
+	f.askForRevival()
 	f.send("branches", f.somebody(), &peer.Hello{Head: tip.Ref, Serving: true})
 	if members := f.own().Members; len(members) > 0 {
 		f.send("first links", pick(f.agent, members).Contact, &peer.Linked{Link: f.links[0]})

@@ -19,6 +19,7 @@ import (
 //   - Bad weather is everywhere, and so every message meets it.
 //   - A sender that holds no live key of its own section needs the anchors, who may be anywhere and ask
 //     anyone. For so long its messages meet every outage.
+//   - With the register, a section that has sealed needs the anchors too. So they are on every message's way.
 
 const (
 	// Deadline is the time that P4 allows, from a message's posting or the last outage that it met.
@@ -70,7 +71,7 @@ func (dl *deadlines) late(l *letter) bool {
 func (dl *deadlines) survey() (troubled bool) {
 	w := dl.w
 	excused := w.operator.excused()
-	if len(w.outages) == 0 && len(excused) == 0 && w.ledger.stalled() == nil {
+	if len(w.outages) == 0 && len(excused) == 0 && w.ledger.stalled() == nil && !dl.awaitsExpiry() {
 		if w.now-dl.calm >= lull {
 			dl.whole = w.now
 		}
@@ -85,7 +86,7 @@ func (dl *deadlines) survey() (troubled bool) {
 	}
 	for _, head := range w.ledger.heads {
 		lapsed := slices.ContainsFunc(excused, func(l lapse) bool { return l.section.Overlaps(head.Prefix) })
-		if _, working := dl.side(head); lapsed || !working {
+		if side, working := dl.side(head); lapsed || !working || dl.lacksAnchors(side) {
 			head.troubled = w.now
 		}
 	}
@@ -100,9 +101,10 @@ func (dl *deadlines) disturb(nodes []*Node) {
 	for _, n := range nodes {
 		struck[w.byKey[n.Contact.Key]] = true // a twin has its original's seat
 	}
+	anchors := w.setup.Register && slices.ContainsFunc(nodes, func(n *Node) bool { return w.byKey[n.Contact.Key].anchor })
 	for _, head := range w.ledger.heads {
 		seated := func(e *entry) bool { return w.ledger.count(e.Key, func(n *Node) bool { return struck[n] }) > 0 }
-		if seated(head) || slices.ContainsFunc(w.ledger.awaited(head), seated) {
+		if anchors || seated(head) || slices.ContainsFunc(w.ledger.awaited(head), seated) {
 			head.troubled = w.now
 		}
 	}
@@ -186,6 +188,17 @@ func (dl *deadlines) side(head *entry) (side string, working bool) {
 	return side, working
 }
 
+// sideOf names the part of the network that a node is in, by the cuts that it is inside.
+func (dl *deadlines) sideOf(n *Node) string {
+	inside := make([]byte, len(dl.w.fabric.cuts))
+	for i, c := range dl.w.fabric.cuts {
+		if c.inside[n] {
+			inside[i] = 1
+		}
+	}
+	return string(inside)
+}
+
 // quorumSide counts the members of a key that are fit for work by the cuts that they are inside.
 func (dl *deadlines) quorumSide(e *entry, parent bool) (side string, ok bool) {
 	fit := map[string][]*Node{}
@@ -196,14 +209,9 @@ func (dl *deadlines) quorumSide(e *entry, parent bool) (side string, ok bool) {
 		case n.gone:
 			excused++ // it left in good order
 		case n.fit():
-			inside := make([]byte, len(dl.w.fabric.cuts))
-			for i, c := range dl.w.fabric.cuts {
-				if c.inside[n] {
-					inside[i] = 1
-				}
-			}
-			if fit[string(inside)] = append(fit[string(inside)], n); len(fit[string(inside)]) > len(fit[side]) {
-				side = string(inside)
+			inside := dl.sideOf(n)
+			if fit[inside] = append(fit[inside], n); len(fit[inside]) > len(fit[side]) {
+				side = inside
 			}
 		}
 	}

@@ -67,7 +67,7 @@ func (op *operator) reassure() {
 		} else if !n.unsure && status.Stage == call.CatchingUp && len(status.Awaited) > 0 {
 			n.unsure, n.restored, n.startedAt = true, true, w.now
 		}
-		if !n.unsure || n.attacking() || w.now-n.startedAt < operatorsPatience {
+		if !n.unsure || n.attacking() || w.setup.Register || w.now-n.startedAt < operatorsPatience {
 			continue
 		}
 		lost := slices.DeleteFunc(slices.Clone(status.Awaited), func(key quorum.PublicKey) bool {

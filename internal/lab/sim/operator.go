@@ -21,6 +21,9 @@ type operator struct {
 // network is meant to heal by itself.
 func (op *operator) attend() {
 	w := op.w
+	if w.setup.Register {
+		op.standBy()
+	}
 	op.recall()
 	for end := w.now + restLimit; !w.failed(); w.Run(5 * time.Second) {
 		if w.now > w.healed+w.Network.Params.Lifetime/2 && w.now == end-restLimit {
@@ -34,6 +37,9 @@ func (op *operator) attend() {
 			return
 		case w.now > end:
 			w.fail(Liveness, "%s, and checkpoints do not help", excused[0].what())
+		}
+		if w.setup.Register {
+			continue
 		}
 		w.note("revival", "because", excused[0].what())
 		w.Revive()

@@ -10,7 +10,7 @@ def scenario(net):
     lost = 8 if CONTROL else 12
     net.kill(net.all[-lost:])
     say(f"{lost} of 25 are lost for good")
-    return net.heals(alice, bob, witness=5, within=ONCE_EXPIRED)
+    return net.heals(alice, bob, witness=5, within=ONCE_EXPIRED, refounded=not CONTROL)
 
 
 main(scenario, [25], **SHORT)

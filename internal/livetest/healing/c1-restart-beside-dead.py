@@ -14,7 +14,7 @@ def scenario(net):
     back = off[:5 if CONTROL else 4]
     net.start(back)
     say(f"nine lost power, and {len(back)} are back: {16 + len(back)} of 25 are up")
-    return net.heals(alice, bob, witness=back[0], within=PROMISE if CONTROL else ONCE_EXPIRED)
+    return net.heals(alice, bob, witness=back[0], within=PROMISE if CONTROL else ONCE_EXPIRED, refounded=not CONTROL)
 
 
 main(scenario, [25], **SHORT)

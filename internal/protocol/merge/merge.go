@@ -180,7 +180,9 @@ func (m *Merge) Mirrored() quorum.Hash {
 func (m *Merge) Step() (chain.Kind, bool) {
 	mirrored := m.Mirrored()
 	if link, ok := m.Yielded(); ok {
-		return chain.Absorb, mirrored == link.Digest(m.env.Net)
+		// A captured sibling may have registered another successor, and the anchors would then refuse the absorption.
+		enterable := m.term.YieldHeld || !m.env.Net.Bound(m.env.Now, m.term.Key)
+		return chain.Absorb, enterable && mirrored == link.Digest(m.env.Net)
 	}
 	if _, ok := m.Partner(); ok {
 		return chain.Yield, m.term.Asking()

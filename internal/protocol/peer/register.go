@@ -16,6 +16,8 @@ type Register struct {
 	Key   chain.Ref
 	Home  address.Address // the asker's, which says in which child of a split it belongs
 	Claim *entry.Claim
+	// Yield is the sibling's, which the key is about to absorb. It is answered with Reachable.
+	Yield *chain.Step
 	// Stalled asks for a refounding, and Census is the key's.
 	Stalled *entry.Word
 	Census  *chain.Census
@@ -26,6 +28,7 @@ func (m *Register) Code(c *wire.Coder) {
 	m.Key.Code(c)
 	m.Home.Code(c)
 	wire.Optional(c, &m.Claim)
+	wire.Optional(c, &m.Yield)
 	wire.Optional(c, &m.Stalled)
 	wire.Optional(c, &m.Census)
 }
@@ -33,12 +36,14 @@ func (m *Register) Code(c *wire.Coder) {
 // Reachable has one anchor's word that it would enter a key's successor or, from a member, enough anchors' words.
 type Reachable struct {
 	Key   chain.Ref
+	Yield bool // the words are that they hold the sibling's yield, and so would enter its absorption
 	Words []entry.Word
 }
 
 // Code implements the canonical encoding.
 func (m *Reachable) Code(c *wire.Coder) {
 	m.Key.Code(c)
+	c.Bool(&m.Yield)
 	wire.List(c, &m.Words, quorum.MaxSeats)
 }
 

@@ -72,6 +72,9 @@ func (j judge) sound(key chain.Ref, claim *entry.Claim) bool {
 // section could take its sibling's addresses. A key that is not bound has no entry, so its link counts while it is live.
 func (j judge) yielded(yield *chain.Step) bool {
 	n := j.env.Net
+	if _, err := yield.Link.Apply(n, &yield.Parent); err != nil || yield.Link.Kind != chain.Yield {
+		return false
+	}
 	key, genuine := j.genuine(yield.Parent.Ref(n))
 	if !genuine || !j.allows(key.Ref, &yield.Link.Statement) {
 		return false
@@ -82,18 +85,21 @@ func (j judge) yielded(yield *chain.Step) bool {
 	if yield.Link.Entered {
 		return n.Bound(j.env.Now, key.Key) && yield.Link.Certified(n, key.Key) == nil
 	}
-	return j.atlas.Live(key.Key) && yield.Link.Certified(n, key.Key) == nil
+	return j.atlas.Live(key.Key) && j.book.votes(key.Ref) == nil && yield.Link.Certified(n, key.Key) == nil
 }
 
 // keep writes a record. An absorption also settles the key that has yielded.
 func (j judge) keep(r *record) {
 	j.book.put(r)
-	if r.Yield == nil {
-		return
+	if r.Yield != nil {
+		j.keepYield(r.Yield, r.stage)
 	}
-	yielder := r.Yield.Parent.Ref(j.env.Net)
-	if known := j.book.of(yielder); j.book.later(yielder) == nil && (known == nil || known.stage < r.stage) {
-		yield := entry.Succession{Parent: r.Yield.Parent, Statement: r.Yield.Link.Statement}
-		j.book.put(&record{Claim: entry.Claim{Succession: yield}, stage: r.stage})
+}
+
+func (j judge) keepYield(step *chain.Step, reached stage) {
+	yielder := step.Parent.Ref(j.env.Net)
+	if known := j.book.of(yielder); j.book.later(yielder) == nil && (known == nil || known.stage < reached) {
+		yield := entry.Succession{Parent: step.Parent, Statement: step.Link.Statement}
+		j.book.put(&record{Claim: entry.Claim{Succession: yield}, stage: reached})
 	}
 }

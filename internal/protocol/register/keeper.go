@@ -66,6 +66,9 @@ func (k *Keeper) Register(from quorum.PublicKey, m *peer.Register) (lacking []ch
 	if !k.atlas.Anchor() || m.Key.Prefix.Len() > chain.MaxDepth {
 		return nil
 	}
+	if m.Yield != nil {
+		return k.holdYield(from, m)
+	}
 	key, genuine := k.genuine(m.Key)
 	r, overtaken := k.book.of(m.Key), k.overtaken(m.Key)
 	switch {
@@ -109,6 +112,25 @@ func (k *Keeper) hold(from quorum.PublicKey, key chain.Ref, claim *entry.Claim) 
 		lacking = append(lacking, claim.Yield.Parent.Ref(k.env.Net))
 	}
 	return lacking
+}
+
+// holdYield records a yield for the section that is to absorb it. That section must not seal for a statement which the
+// anchors would refuse.
+func (k *Keeper) holdYield(from quorum.PublicKey, m *peer.Register) (lacking []chain.Ref) {
+	n := k.env.Net
+	key, genuine := k.genuine(m.Key)
+	switch {
+	case !genuine:
+		return []chain.Ref{m.Key}
+	case k.registrar(key.Key) == nil || !key.Absorbs || m.Yield.Parent.Prefix != key.Prefix.Sibling():
+		return nil
+	case !k.yielded(m.Yield):
+		return []chain.Ref{m.Yield.Parent.Ref(n)}
+	}
+	k.keepYield(m.Yield, held)
+	word := entry.NewWord(n, k.env.Anchor, entry.Yielded, m.Yield.Link.Digest(n), k.env.Now)
+	k.env.Promise(chain.Contact{Key: from}, &peer.Reachable{Key: m.Key, Yield: true, Words: []entry.Word{word}})
+	return nil
 }
 
 // answer signs a record. The checkpoints let a link from an expired key count, so they are only for a final one.

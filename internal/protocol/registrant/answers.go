@@ -17,7 +17,7 @@ type answers struct {
 	env  *env.Env
 	term *term.Term
 
-	words      []entry.Word
+	words      map[quorum.Purpose][]entry.Word
 	registered map[int]*peer.Registered
 	overtaken  map[int]*peer.Overtaken
 }
@@ -31,27 +31,33 @@ func (a *answers) seat(node quorum.PublicKey) (*chain.Terms, quorum.Hash, int) {
 	return anchors, under, slices.IndexFunc(anchors.Anchors, func(anchor chain.Anchor) bool { return anchor.Key == node })
 }
 
-// addWords returns enough recent words that the anchors are ready, or nil.
-func (a *answers) addWords(from quorum.PublicKey, words []entry.Word) []entry.Word {
+// addWords returns enough anchors' recent words for a purpose and a subject, or nil. Each purpose has one subject.
+func (a *answers) addWords(from quorum.PublicKey, words []entry.Word, purpose quorum.Purpose, subject quorum.Hash) (
+	enough []entry.Word,
+) {
 	n, now := a.env.Net, a.env.Now
 	anchors, _, seat := a.seat(from)
 	if anchors == nil || seat < 0 && !a.term.Roster.Has(from) {
 		return nil
 	}
+	held := slices.Clone(a.words[purpose])
 	for _, word := range words {
-		if !anchors.Signers().Has(word.Key) || !word.Says(n, entry.Ready, a.term.Ref.ID, now) {
+		if !anchors.Signers().Has(word.Key) || !word.Says(n, purpose, subject, now) {
 			a.env.Reject("anchor's word", chain.ErrInvalid)
 			return nil
 		}
-		a.words = append(slices.DeleteFunc(a.words, func(old entry.Word) bool { return old.Key == word.Key }), word)
+		held = append(slices.DeleteFunc(held, func(old entry.Word) bool { return old.Key == word.Key }), word)
 	}
 	stale := func(word entry.Word) bool { return now.Sub(word.Time) > n.Params.Skew+n.Params.Silence/2 }
-	if a.words = slices.DeleteFunc(a.words, stale); len(a.words) < anchors.Threshold {
-		return nil
+	if held = slices.DeleteFunc(held, stale); len(held) >= anchors.Threshold {
+		delete(a.words, purpose)
+		return held
 	}
-	enough := a.words
-	a.words = nil
-	return enough
+	if a.words == nil {
+		a.words = map[quorum.Purpose][]entry.Word{}
+	}
+	a.words[purpose] = held
+	return nil
 }
 
 // certify returns the certificate of a digest, if enough seats have signed that. Signature returns nil for the others.

@@ -100,13 +100,15 @@ func (r *Registrant) MayBegin() bool {
 	if r.expired() {
 		return r.MayRequest()
 	}
-	if r.Env.Now.Sub(r.reachable) <= r.Env.Net.Params.Silence {
+	if r.recentlyReached() {
 		return true
 	}
 	r.wanted = r.Env.Now
 	r.turns.start(r.ask)
 	return false
 }
+
+func (r *Registrant) recentlyReached() bool { return r.Env.Now.Sub(r.reachable) <= term.Tick(r.Env) }
 
 // MayRequest reports whether the member may ask to close its key, and otherwise works towards that.
 func (r *Registrant) MayRequest() bool {
@@ -185,12 +187,9 @@ func (r *Registrant) file() {
 	}
 	claim := &entry.Claim{Succession: entry.Succession{Parent: *t.Key, Statement: *t.Decided}, Intents: &certificate}
 	if t.Decided.Kind == chain.Absorb {
-		sibling := r.Atlas.Head(t.Prefix.Sibling().First())
-		yield, accepted := r.Atlas.Successor(sibling.Ref.ID)
-		if !accepted {
+		if claim.Yield = r.yield(); claim.Yield == nil {
 			return // Those that prevoted have it.
 		}
-		claim.Yield = &chain.Step{Parent: *sibling.Key, Link: *yield}
 	}
 	r.claim = claim
 	r.turns.stop()
@@ -200,17 +199,48 @@ func (r *Registrant) file() {
 	r.turns.start(r.ask)
 }
 
-// ask sends the anchors the request that the section needs answered, and reports whether there is one.
+// yield returns the link by which the sibling has yielded to this section, or nil.
+func (r *Registrant) yield() *chain.Step {
+	if !r.Term.Absorbs {
+		return nil
+	}
+	sibling := r.Atlas.Head(r.Term.Prefix.Sibling().First())
+	if link, accepted := r.Atlas.Successor(sibling.Ref.ID); accepted && link.Kind == chain.Yield {
+		return &chain.Step{Parent: *sibling.Key, Link: *link}
+	}
+	return nil
+}
+
+// unheldYield returns that link, if the member has yet to hear that the anchors hold it.
+func (r *Registrant) unheldYield() *chain.Step {
+	if t := r.Term; !r.bound() || !t.Member || t.YieldHeld || t.Decided != nil {
+		return nil
+	}
+	return r.yield()
+}
+
+// Changed tells the part that the atlas has.
+func (r *Registrant) Changed() {
+	if r.unheldYield() != nil {
+		r.turns.start(r.ask)
+	}
+}
+
+// ask sends the anchors the requests that the section needs answered, and reports whether there are any.
 func (r *Registrant) ask() (needed bool) {
+	yield := r.unheldYield()
+	if yield != nil {
+		r.toAnchors(&peer.Register{Key: r.Term.Ref, Yield: yield})
+	}
 	switch lately := r.Env.Now.Sub(r.wanted) <= r.Env.Net.Params.Silence; {
 	case !r.bound():
 		r.news = true
 		return false
 	case r.expired():
 	case r.claim != nil && r.entry == nil && r.Term.Link == nil:
-	case r.claim == nil && lately && r.reachable.Before(r.wanted):
+	case r.claim == nil && lately && !r.recentlyReached():
 	default:
-		return false
+		return yield != nil
 	}
 	r.toAnchors(&peer.Register{Key: r.Term.Ref, Home: r.Atlas.Home(), Claim: r.claim})
 	return true
@@ -244,16 +274,24 @@ func (r *Registrant) pressOn() {
 
 // Reachable takes an anchor's word, or those that another member has gathered.
 func (r *Registrant) Reachable(from quorum.PublicKey, m *peer.Reachable) {
-	if m.Key != r.Term.Ref || !r.bound() || r.Env.Now.Sub(r.reachable) < term.Tick(r.Env) {
-		return
+	t := r.Term
+	var words []entry.Word
+	switch {
+	case m.Key != t.Ref || !r.bound():
+	case !m.Yield && !r.recentlyReached():
+		words = r.answers.addWords(from, m.Words, entry.Ready, t.Ref.ID)
+	case m.Yield && r.unheldYield() != nil:
+		words = r.answers.addWords(from, m.Words, entry.Yielded, r.yield().Link.Digest(r.Env.Net))
+	case m.Yield && !t.YieldHeld && t.Roster.Has(from):
+		r.Atlas.Await(func() { r.Reachable(from, m) }) // The yield itself has yet to come.
 	}
-	words := r.answers.addWords(from, m.Words)
 	if words == nil {
 		return
 	}
 	r.reachable, r.news = r.Env.Now, true
-	if len(m.Words) < len(words) || !r.Term.Roster.Has(from) {
-		r.Env.SendAll(r.Term.Members, &peer.Reachable{Key: m.Key, Words: words})
+	t.YieldHeld = t.YieldHeld || m.Yield
+	if len(m.Words) < len(words) || !t.Roster.Has(from) {
+		r.Env.SendAll(t.Members, &peer.Reachable{Key: m.Key, Yield: m.Yield, Words: words})
 	}
 }
 

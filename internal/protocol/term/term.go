@@ -76,6 +76,8 @@ type Term struct {
 	Decided   *chain.Statement
 	Link      *chain.Link
 
+	// Package registrant writes this. The anchors of a bound key hold the yield of its sibling.
+	YieldHeld bool
 	// Package handoff writes this. The disk is full, and has released mail that only a new key's root would let go.
 	RootTakesRoom bool
 

@@ -19,7 +19,7 @@ func (v *Verdict) judgeChains() {
 	})
 	for _, s := range v.Graph.Steps {
 		v.counts["link "+s.Kind.String()]++
-		v.hold(Chained, s.Kind != spec.Refound, birth(s.Birth), "key %v was refounded with no rescue", s.From.Ref)
+		v.hold(Chained, s.Kind != spec.Refound || s.From.Register != 0, birth(s.Birth), "key %v was refounded with no rescue", s.From.Ref)
 		v.hold(OneSuccessor, len(v.Graph.Out[s.From.ID]) == 1, birth(s.Birth), "key %v has rival links", s.From.Ref)
 	}
 	for id, k := range v.Graph.Keys {

@@ -28,6 +28,7 @@ func (r Ref) String() string { return fmt.Sprintf("%v/%d/%x", r.Prefix, r.Genera
 type Key struct {
 	Ref
 	Birth, Refounded     uint64
+	Register             uint64
 	Roster, Origins      []Hash
 	Census, Root, Pledge Hash
 	Absorbs              bool
@@ -43,12 +44,15 @@ func (d *Decoder) Key() *Key {
 
 func (d *Decoder) restOfKey(k Key) *Key {
 	k.Census, k.Root, k.Origins = d.Hash(), d.Hash(), Many(d, 2, (*Decoder).Hash)
-	has := d.uint(3)
+	has := d.uint(7)
 	if has&1 != 0 {
 		k.Pledge, k.Absorbs = d.Hash(), d.bool()
 	}
 	if has&2 != 0 {
 		k.Refounded = d.Time()
+	}
+	if has&4 != 0 {
+		k.Register = d.uint(Unlimited)
 	}
 	return d.network.Named(k)
 }
@@ -64,6 +68,9 @@ func EncodeKey(k *Key) []byte {
 	}
 	if k.Refounded != 0 {
 		rare = cat([]byte{rare[0] | 2}, rare[1:], Uint(k.Refounded))
+	}
+	if k.Register != 0 {
+		rare = cat([]byte{rare[0] | 4}, rare[1:], Uint(k.Register))
 	}
 	return cat(k.Prefix.Encode(), Uint(k.Generation), Uint(k.Birth), hashes(k.Roster),
 		k.Census[:], k.Root[:], hashes(k.Origins), rare)
@@ -96,6 +103,24 @@ func (k *Key) certifies(c Certificate, digest Hash, sum keySum) bool {
 	return c.good(k.Roster, Quorum(len(k.Roster)), digest, sum)
 }
 
+// signed reports whether a link has its key's certificate, or the register's entry.
+func (k *Key) signed(l Link, statement Hash) bool {
+	n := k.network
+	if !l.Entered {
+		return k.certifies(l.Cert, statement, weighted)
+	}
+	return k.Register == 1 && n.Register && l.Cert.good(n.Anchors, n.Threshold, n.Digest("register-entry", statement[:]), weighted)
+}
+
+// rebound returns k with the register that a link gives its children.
+func (k *Key) rebound(l Link) Key {
+	child := *k
+	if l.rebind != nil {
+		child.Register = *l.rebind
+	}
+	return child
+}
+
 // Kind says what a link does.
 type Kind uint64
 
@@ -123,10 +148,12 @@ type Link struct {
 	Pledges [2]Hash
 	Yielded Hash
 	Cert    Certificate
+	Entered bool
 
-	roots [2]Hash
-	diffs []diff
-	under Hash
+	rebind *uint64
+	roots  [2]Hash
+	diffs  []diff
+	under  Hash
 }
 
 type diff struct {
@@ -136,7 +163,13 @@ type diff struct {
 }
 
 func (d *Decoder) link() Link {
-	l := Link{Parent: d.Hash(), Kind: Kind(d.uint(uint64(Refound))), Birth: d.Time(), roots: [2]Hash{d.Hash()}}
+	l := Link{Parent: d.Hash()}
+	kind := d.uint(55)
+	if l.Kind, l.Entered = Kind(kind&7), kind&32 != 0; kind&16 != 0 {
+		l.rebind = new(d.uint(Unlimited))
+	}
+	d.need(kind&8 == 0 && (l.Kind != Refound || kind == 7) && (l.Kind != Yield || l.rebind == nil), "kind")
+	l.Birth, l.roots[0] = d.Time(), d.Hash()
 	if l.Kind == Split {
 		l.roots[1] = d.Hash()
 	}
@@ -164,7 +197,11 @@ func (l Link) Half() bool { return l.Kind == Yield || l.Kind == Absorb }
 
 // Statement returns the digest that a link's certificate signs.
 func (n *Network) Statement(l Link) Hash {
-	b := cat(l.Parent[:], Uint(uint64(l.Kind)), Uint(l.Birth), l.roots[0][:])
+	kind := Uint(uint64(l.Kind))
+	if l.rebind != nil {
+		kind = cat(Uint(uint64(l.Kind)+16), Uint(*l.rebind))
+	}
+	b := cat(l.Parent[:], kind, Uint(l.Birth), l.roots[0][:])
 	if l.Kind == Split {
 		b = cat(b, l.roots[1][:])
 	}
@@ -193,7 +230,7 @@ func (d *Decoder) Fork() Fork { return Fork{d.Key(), [2]Link{d.link(), d.link()}
 func (f Fork) Sound() bool {
 	statement := f.Key.network.Statement
 	for _, l := range f.Links {
-		if l.Parent != f.Key.ID || !f.Key.certifies(l.Cert, statement(l), weighted) {
+		if l.Parent != f.Key.ID || !f.Key.signed(l, statement(l)) {
 			return false
 		}
 	}
@@ -236,10 +273,10 @@ func (k *Key) children(l Link) (made []*Key, valid bool) {
 	if l.Kind == Refound {
 		return k.refounded(l, digest)
 	}
-	if l.Birth < k.Birth || !k.allows(l) || !k.certifies(l.Cert, digest, weighted) {
+	if l.Birth < k.Birth || !k.allows(l) || !k.signed(l, digest) {
 		return nil, false
 	}
-	base := *k
+	base := k.rebound(l)
 	base.Generation, base.Birth, base.Root, base.Origins = k.Generation+1, l.Birth, l.roots[0], []Hash{digest}
 	if l.Kind == Renew {
 		return []*Key{k.network.Named(base)}, true
@@ -290,7 +327,7 @@ func Merged(a, b *Step) *Key {
 	if !halves || a.From.Prefix.Sibling() != b.From.Prefix || a.Pledges != b.Pledges {
 		return nil
 	}
-	k := a.diffs[0].apply(*a.From)
+	k := a.diffs[0].apply(a.From.rebound(a.Link))
 	k.Prefix, k.Generation = a.From.Prefix.Cut(1), max(a.From.Generation, b.From.Generation)+1
 	k.Birth, k.Root, k.Refounded = max(a.Birth, b.Birth), a.roots[0], max(k.Refounded, b.From.Refounded)
 	k.Origins, k.Pledge, k.Absorbs = []Hash{a.ID, b.ID}, Hash{}, false
@@ -334,7 +371,8 @@ func (g Graph) Add(now uint64, links ...Link) (taken []*Step, valid bool) {
 			continue
 		}
 		n := from.network
-		if l.Kind == Refound && (l.under != n.Revision || now < from.Birth+n.Lifetime) {
+		unknown := l.Kind == Refound && l.under != n.Revision || l.Entered && from.Register > 1
+		if (l.Kind == Refound || l.Entered) && (unknown || now < from.Birth+n.Lifetime) {
 			continue
 		}
 		children, valid := from.children(l)

@@ -37,6 +37,7 @@ type Network struct {
 	Revision  Hash   `json:",omitzero"`
 	Anchors   []Hash `json:",omitempty"`
 	Threshold int    `json:",omitempty"`
+	Register  bool   `json:",omitempty"`
 }
 
 // Digest hashes encoded parts for a purpose.

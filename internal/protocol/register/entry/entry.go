@@ -109,7 +109,7 @@ func (e *Entry) Check(n *chain.Network, now time.Time) error {
 	return n.CheckEntry(&e.Parent, e.Statement.Digest(n), &e.Certificate)
 }
 
-// Word is a dated signature about one key: an anchor's that it is Ready, or a member's that it is Stalled.
+// Word is a dated signature about one key or one statement.
 type Word struct {
 	Time time.Time
 	chain.Endorsement
@@ -119,11 +119,13 @@ type Word struct {
 const (
 	// Ready says that the anchor would enter the key's successor now.
 	Ready quorum.Purpose = "register-ready"
+	// Yielded says that the anchor holds a yield as its key's successor.
+	Yielded quorum.Purpose = "register-yielded"
 	// Stalled says that the member is up, holds the key's state, and asks for a refounding.
 	Stalled quorum.Purpose = "register-stalled"
 )
 
-// NewWord signs a word about the key with some ID.
+// NewWord signs a word about a key's ID or a statement's digest.
 func NewWord(n *chain.Network, secret *quorum.Secret, purpose quorum.Purpose, key quorum.Hash, now time.Time) Word {
 	w := Word{Time: chain.Millis(now)}
 	w.Endorsement = chain.Endorsement{Key: secret.Public(), Signature: n.Sign(secret, w.digest(n, purpose, key))}
