@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -202,4 +203,188 @@ func TestMailFlowsWhileTheAnchorsAreAway(t *testing.T) {
 	s.Run(s.Network.Params.Lifetime)
 	s.exchange(Deadline)
 	s.finishUnaided(0)
+}
+
+// awaitRegister waits until every section's key names one register.
+func (s *stricken) awaitRegister(number uint64) {
+	s.t.Helper()
+	s.Await("keys of the register", 2*s.Network.Params.Renewal+Deadline, func() bool {
+		return !slices.ContainsFunc(s.Sections(), func(key chain.Trusted) bool { return key.Register != number })
+	})
+	s.Run(5 * time.Second)
+	s.exchange(Deadline)
+}
+
+// survivesANight demands that the network comes back by itself.
+func (s *stricken) survivesANight() {
+	s.t.Helper()
+	outage := s.PowerOff(s.Nodes()...)
+	s.Run(s.overnight())
+	outage.Heal()
+	s.exchange(Deadline)
+}
+
+func TestARevisionChangesTheRegister(t *testing.T) {
+	t.Parallel()
+	replace := func(s *stricken, overlap time.Duration) (old []chain.Anchor) {
+		old = s.Network.Latest().Anchors
+		name := appoint(s.World, s.lose(map[string]int{"01": 1, "10": 1, "11": 2})...)
+		s.Run(Deadline)
+		publish(s.World, s.nodes[20], func(t *chain.Terms) { name(t); t.Retires = s.Now().Add(overlap) })
+		return old
+	}
+	network := func(t *testing.T, register bool) *stricken {
+		t.Parallel()
+		return strickenFrom(t, Setup{Seed: 1, Register: register, anchorAt: []int{0, 7, 14, 21}}, Small(), 7, "00", "01", "10", "11")
+	}
+	t.Run("On", func(t *testing.T) {
+		s := network(t, false)
+		publish(s.World, s.nodes[20], func(t *chain.Terms) { t.Register = true })
+		s.awaitRegister(2)
+		s.survivesANight()
+		s.finishUnaided(0)
+	})
+	t.Run("Off", func(t *testing.T) {
+		s := network(t, true)
+		publish(s.World, s.nodes[20], func(t *chain.Terms) { t.Register = false })
+		s.awaitRegister(0)
+		away := s.PowerOff(s.nodes[0], s.nodes[7])
+		s.Run(s.overnight())
+		s.exchange(Deadline)
+		away.Heal()
+		outage := s.PowerOff(s.nodes...)
+		s.Run(s.overnight())
+		outage.Heal()
+		s.staysStopped(s.untilRefounded())
+	})
+	t.Run("Renewed", func(t *testing.T) {
+		s := network(t, true)
+		publish(s.World, s.nodes[20], func(*chain.Terms) {})
+		awaitRevision(s.World, Deadline)
+		s.survivesANight()
+		s.awaitRegister(1)
+		s.finishUnaided(0)
+	})
+	t.Run("OtherAnchors", func(t *testing.T) {
+		s := network(t, true)
+		old := replace(s, time.Hour*24)
+		s.awaitRegister(2)
+		switchOff(s.World, old)
+		s.survivesANight()
+		s.finishUnaided(0)
+	})
+	t.Run("OtherAnchorsWhileASectionIsStopped", func(t *testing.T) {
+		s := network(t, true)
+		away := s.PowerOff(s.ordinary("00")...)
+		replace(s, time.Hour*24)
+		s.Run(s.overnight())
+		away.Heal()
+		s.exchange(Deadline)
+		s.awaitRegister(2)
+		s.finishUnaided(0)
+	})
+	t.Run("TheAnchorsAreLost", func(t *testing.T) {
+		s := network(t, true)
+		for _, n := range []*Node{s.nodes[0], s.nodes[7]} {
+			n.anchor = false
+			n.Crash()
+		}
+		s.Run(s.Network.Params.Renewal)
+		replace(s, 0)
+		s.awaitRegister(2)
+		s.survivesANight()
+		s.finishUnaided(0)
+	})
+}
+
+// The power fails at each link of a merge or a split, and stays off until every key has expired.
+func TestTheRegisterRevivesAMergeAndASplit(t *testing.T) {
+	t.Parallel()
+	for links := range 5 {
+		for _, kind := range []string{"Intent", "Entered", "LinkVote"} {
+			t.Run(fmt.Sprint(kind, links), func(t *testing.T) {
+				t.Parallel()
+				s := newRegistered(t, Small(), 5, "0", "10", "11")
+				made, section := len(s.ledger.links), []string{"11", "10", "11", "10", "1"}[links]
+				for _, n := range s.lose(map[string]int{"11": 2}) {
+					n.Leave()
+				}
+				reshapes := func() (count int) {
+					for _, link := range s.ledger.links[made:] {
+						if link.Kind >= chain.Ask {
+							count++
+						}
+					}
+					return count
+				}
+				for end := s.now + time.Minute; reshapes() < links && s.now < end; {
+					s.Run(5 * time.Millisecond)
+				}
+				if links == 4 {
+					s.Run(Deadline)
+					for range 3 {
+						s.JoinUnder(Prefix("11"))
+					}
+					s.Await("the newcomers", time.Minute, func() bool { return !slices.ContainsFunc(s.Nodes(), unplaced) })
+				}
+				var outage *Outage
+				s.ambushOnce(kind, section, func() { outage = s.PowerOff(s.Nodes()...) })
+				s.Await("the ambush", s.Network.Params.Lifetime, func() bool { return outage != nil })
+				s.Run(s.overnight())
+				outage.Heal()
+				s.exchange(Deadline)
+				s.finishUnaided(0)
+			})
+		}
+	}
+}
+
+func unplaced(n *Node) bool { return !placed(n) }
+
+// Former members with all of a replaced key's secrets ask the anchors to revive it, before and after a night without power.
+func TestTheRegisterRefusesOldKeys(t *testing.T) {
+	t.Parallel()
+	s := newRegistered(t, Small(), 7, "0", "1")
+	s.Attack(attack.OldKeyFork, s.lose(map[string]int{"1": 1})...)
+	s.Run(time.Minute)
+	s.survivesANight()
+	s.Run(time.Minute)
+	s.enemy.checkBreaches()
+	s.finishUnaided(0)
+	if s.enemy.counts()["old_key_fork: revivals"] == 0 {
+		t.Error("the attacker asked for no revival")
+	}
+}
+
+// pause returns the mean time from the first request to seal a key until its successor is accepted, over some handovers.
+func pause(t *testing.T, register bool, seed uint64, handovers int) (mean time.Duration) {
+	params := Full()
+	params.Renewal = time.Minute
+	w := New(Setup{
+		Seed: seed, Params: params, Anchors: 4, Register: register, Latency: 150 * time.Millisecond, Sync: 5 * time.Millisecond,
+		Sections: []Section{{Prefix("0"), 25}, {Prefix("1"), 25}},
+	})
+	s := &stricken{World: w, t: t}
+	for range handovers {
+		var sealed time.Duration
+		w.Run(10 * time.Second)
+		s.ambushOnce("Close", "1", func() { sealed = w.now })
+		before := w.Section(Prefix("1").First()).Ref
+		w.Await("a handover", 2*params.Renewal, func() bool { return w.Section(Prefix("1").First()).Ref != before })
+		mean += (w.ledger.keys[w.Section(Prefix("1").First()).Ref.ID].seen - sealed) / time.Duration(handovers)
+	}
+	if w.failed() {
+		t.Fatal(w.violation)
+	}
+	return mean
+}
+
+func TestTheRegisterAddsUnderHalfASecondToAHandover(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		without, with := pause(t, false, seed, 6), pause(t, true, seed, 6)
+		if t.Logf("seed %d: %v without the register, and %v with it", seed, without, with); with-without > time.Second/2 {
+			t.Errorf("seed %d: the pause grows by %v", seed, with-without)
+		}
+	}
 }

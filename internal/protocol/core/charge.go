@@ -88,7 +88,7 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 	switch m.(type) {
 	case *peer.Ask, *peer.CheckKey, *peer.AskHistory, *peer.Moved, *peer.Line:
 		b.work += questionWork + reading
-	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged, *peer.Mirrored, *peer.AskRetained:
+	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged, *peer.AskRegister, *peer.Mirrored, *peer.AskRetained:
 		b.work += sealWork
 	case *peer.AskCosign, *peer.LogPage, *peer.AskClosedLogs:
 		b.work += questionWork

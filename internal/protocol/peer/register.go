@@ -103,3 +103,26 @@ func (m *RegisterBallot) Code(c *wire.Coder) {
 	m.Key.Code(c)
 	m.Message.Code(c)
 }
+
+// AskRegister asks another anchor for its entries, from some prefix on.
+type AskRegister struct{ From address.Prefix }
+
+// Code implements the canonical encoding.
+func (m *AskRegister) Code(c *wire.Coder) { m.From.Code(c) }
+
+// PageEntries bounds a RegisterPage to about 100 KB.
+const PageEntries = 64
+
+// RegisterPage answers an AskRegister.
+type RegisterPage struct {
+	From    address.Prefix
+	Entries []Entered
+	Next    *address.Prefix // nil on the last page
+}
+
+// Code implements the canonical encoding.
+func (m *RegisterPage) Code(c *wire.Coder) {
+	m.From.Code(c)
+	wire.List(c, &m.Entries, PageEntries)
+	wire.Optional(c, &m.Next)
+}

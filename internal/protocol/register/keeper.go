@@ -34,6 +34,7 @@ type Keeper struct {
 	judge
 	// hearings are those of genuine keys that are not overtaken, so there is at most one for each section.
 	hearings map[chain.Ref]*hearing
+	copier   copier
 }
 
 // New returns the part. All that it must remember is on the disk.
@@ -70,6 +71,10 @@ func (k *Keeper) Register(from quorum.PublicKey, m *peer.Register) (lacking []ch
 		return k.holdYield(from, m)
 	}
 	key, genuine := k.genuine(m.Key)
+	if !genuine && !k.Fellow(from) { // An invented key with a short prefix would have the whole book read.
+		k.showLater(from, m.Key, m.Home)
+		return []chain.Ref{m.Key}
+	}
 	r, overtaken := k.book.of(m.Key), k.overtaken(m.Key)
 	switch {
 	case genuine && k.registrar(key.Key) == nil:
@@ -88,7 +93,7 @@ func (k *Keeper) Register(from quorum.PublicKey, m *peer.Register) (lacking []ch
 	default:
 		return k.hold(from, key.Ref, m.Claim)
 	}
-	if overtaken && m.Key.Prefix.Contains(m.Home) {
+	if overtaken {
 		k.showLater(from, m.Key, m.Home)
 	}
 	return nil
@@ -166,6 +171,9 @@ func (r *record) entered() *peer.Entered {
 // showLater tells a node of the latest key at its address, if that has expired and so cannot be proved otherwise.
 // The section may need the node for a quorum under that key.
 func (k *Keeper) showLater(to quorum.PublicKey, behind chain.Ref, home address.Address) {
+	if !behind.Prefix.Contains(home) {
+		return
+	}
 	n, latest := k.env.Net, k.atlas.Head(home).Key
 	if recorded := k.book.newest(home); recorded != nil && recorded.Generation > latest.Generation {
 		latest = recorded
@@ -183,11 +191,14 @@ func (k *Keeper) Entered(m *peer.Entered) {
 		return
 	}
 	key := m.Parent.Ref(k.env.Net)
-	if r := k.book.of(key); r != nil && r.certificate != nil || k.book.later(key) != nil {
+	if r := k.book.of(key); r != nil && r.certificate != nil {
 		return
 	}
 	if err := m.Check(k.env.Net, k.env.Now); err != nil {
 		k.env.Reject("entry of the register", err)
+		return
+	}
+	if k.book.later(key) != nil {
 		return
 	}
 	r := &record{Claim: entry.Claim{Succession: m.Succession}, stage: final, certificate: &m.Certificate}

@@ -77,8 +77,11 @@ func (a *answers) certify(anchors *chain.Terms, digest quorum.Hash, signature fu
 func (a *answers) addRegistered(from quorum.PublicKey, m *peer.Registered) (*entry.Entry, []chain.Checkpoint) {
 	n := a.env.Net
 	anchors, under, seat := a.seat(from)
+	if seat < 0 {
+		return nil, nil
+	}
 	targets := m.Targets(n)
-	if seat < 0 || len(targets) == 0 {
+	if len(targets) == 0 {
 		return nil, nil
 	}
 	if a.registered == nil {

@@ -39,6 +39,7 @@ type filing struct {
 
 	wanted    time.Time // when the member last wanted to begin a handover, and could not
 	reachable time.Time // when enough anchors last answered
+	warned    bool
 
 	early    map[quorum.PublicKey]quorum.Signature // intents that came before the decision
 	intents  *quorum.Tally
@@ -105,6 +106,11 @@ func (r *Registrant) MayBegin() bool {
 	}
 	r.wanted = r.Env.Now
 	r.turns.start(r.ask)
+	if params := &r.Env.Net.Params; !r.warned && r.turns.lapped() && r.Atlas.Age(r.Term.Key) > params.Renewal+params.Silence {
+		r.warned = true
+		r.Env.Log.Warn("the section's key is overdue, and too few anchors answer; its mail stops if the key expires",
+			"expires", r.Term.Expiry(r.Env.Net))
+	}
 	return false
 }
 

@@ -46,4 +46,7 @@ func (t *turns) after(wait time.Duration, ask func() bool) {
 	})
 }
 
+// lapped reports whether the member has had a turn, and is still asking.
+func (t *turns) lapped() bool { return t.timer.Running() && t.turn > firstTurn }
+
 func (t *turns) stop() { t.env.Stop(&t.timer) }

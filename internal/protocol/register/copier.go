@@ -1,0 +1,87 @@
+package register
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// copyEvery is how often an anchor asks again for a page that has not come.
+const copyEvery = 30 * time.Second
+
+// copier fetches the other anchors' entries once after each start, since the disk may be an old or an empty one.
+// Otherwise disks that are lost one after another would together forget the successor of a section that has stopped.
+// Nothing waits for the copy: a hearing asks the others about its own key.
+type copier struct {
+	// from is where each anchor's next page begins. It is nil once that anchor has been copied.
+	from  map[quorum.PublicKey]*address.Prefix
+	timer env.Timer
+}
+
+// Changed tells the part that the network file may have.
+func (k *Keeper) Changed() {
+	if k.copier.from != nil || !k.Fellow(k.env.Self.Key) {
+		return
+	}
+	k.copier.from = map[quorum.PublicKey]*address.Prefix{}
+	for _, anchor := range k.env.Net.Latest().Anchors {
+		if anchor.Key != k.env.Self.Key {
+			k.copier.from[anchor.Key] = new(address.Prefix)
+		}
+	}
+	k.askForPages()
+}
+
+func (k *Keeper) askForPages() {
+	for _, anchor := range k.env.Net.Latest().Contacts() {
+		if from := k.copier.from[anchor.Key]; from != nil && k.Fellow(anchor.Key) {
+			k.env.Send(anchor, &peer.AskRegister{From: *from})
+			k.env.Set(&k.copier.timer, copyEvery, k.askForPages)
+		}
+	}
+}
+
+// AskRegister gives another anchor a page of entries.
+func (k *Keeper) AskRegister(from quorum.PublicKey, m *peer.AskRegister) {
+	if !k.Fellow(from) || m.From.Len() > chain.MaxDepth {
+		return
+	}
+	page, seen := &peer.RegisterPage{From: m.From}, 0
+	k.env.Store.Scan(place(recordRow, m.From), kv.Beyond(kv.Key(kv.Register, []byte{recordRow})), func(_, value []byte) bool {
+		r := new(record)
+		if wire.Decode(bytes.Clone(value), r) != nil {
+			return true
+		}
+		if seen++; seen > peer.PageEntries {
+			page.Next = &r.Parent.Prefix
+			return false
+		}
+		if r.certificate != nil && k.env.Net.Bound(k.env.Now, &r.Parent) {
+			page.Entries = append(page.Entries, *r.entered())
+		}
+		return true
+	})
+	k.env.Send(chain.Contact{Key: from}, page)
+}
+
+// RegisterPage takes a page, and asks for the next.
+func (k *Keeper) RegisterPage(from quorum.PublicKey, m *peer.RegisterPage) {
+	if wanted := k.copier.from[from]; wanted == nil || *wanted != m.From {
+		return
+	}
+	for i := range m.Entries {
+		k.Entered(&m.Entries[i])
+	}
+	k.copier.from[from] = nil
+	if m.Next != nil && m.Next.Len() <= chain.MaxDepth && bytes.Compare(place(recordRow, *m.Next), place(recordRow, m.From)) > 0 {
+		k.copier.from[from] = m.Next
+		k.env.Send(chain.Contact{Key: from}, &peer.AskRegister{From: *m.Next})
+	}
+}
