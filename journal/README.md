@@ -54,7 +54,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Stopping, leaving, and the floor of four](seats.md)
 - [One order for every stopped section](rescue.md)
 - [One run by each operator](standing-word.md)
-- [The register: sections that come back without a person](register.md), a design
+- [The register: sections that come back without a person](register.md)
 
 ## Messages
 

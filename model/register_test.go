@@ -7,18 +7,18 @@ import (
 
 // This models the end of one key, when the anchors keep a register of successors (journal/register.md). Members that
 // are alike are counted, so it reaches real sizes. Both agreements are ideal: agreement_test.go searches one of four
-// seats with a liar.
+// seats with a liar, and register_entry_test.go the anchors' way to an entry.
 //
 // Liars sign and report anything, and may fall silent. A member with an old disk that nobody has noticed counts as a
 // liar. Absent members may be dead, or only cut off and still busy. They sign, seal and report at any time, but never
-// owe a move, and nobody can copy them. Present members and newcomers are honest, and reach each other and the anchors.
+// owe a move, and nobody can copy them. Present members are honest, and reach each other and the anchors.
 // All present members may restart at once. They then wait as they do without a register: until all but spare are heard.
 
 // Rules that are taken out, and rival designs.
 const (
 	noRegister     flaw = "no register: nothing follows an expired key"
 	waitsToAsk     flaw = "a restarted member asks for no refounding while it waits"
-	waitsForListed flaw = "a restarted member waits for the dead that a refounded key lists"
+	waitsForListed flaw = "a restarted member waits for the liars that a refounded key lists"
 	revivesUnaided flaw = "no register: anchors revive a key if they know no successor"
 	leaseAlone     flaw = "no register: anchors refound a key once its lease is over"
 	signsFirst     flaw = "members sign the link before it is registered"
@@ -26,7 +26,6 @@ const (
 	noStandIn      flaw = "the anchors' certificate never stands in for the members'"
 	noCopying      flaw = "survivors report without copying each other"
 	noLease        flaw = "a live key is refounded"
-	anySize        flaw = "a refounded roster may be of any size"
 	byWitnesses    flaw = "a refounding needs only over a third of the members"
 	leaksEarly     flaw = "a stalled key's secrets leak as soon as it has expired"
 	anchorsGone    flaw = "the anchors never answer"
@@ -36,7 +35,7 @@ const (
 	twoSuccessors  = "two successors are accepted"
 	forgedHeir     = "a forged successor is accepted"
 	receiptMissing = "a live successor lacks mail that has a receipt"
-	seatsTaken     = "the liars are half of the refounded roster"
+	seatsTaken     = "the liars are a quorum of the refounded roster"
 )
 
 // heir is a successor of the key.
@@ -92,8 +91,8 @@ func (s keyEndState) String() string {
 }
 
 type keyEnd struct {
-	seats, liars, absent, newcomers int
-	flaw                            flaw
+	seats, liars, absent int
+	flaw                 flaw
 	// beyond says that the case breaks the assumptions, and that these claims are made all the same.
 	beyond struct{ mail, progress bool }
 }
@@ -107,16 +106,8 @@ func spareOf(seats int) int { return quorumOf(seats) - 1 - minorityOf(seats) }
 func (m keyEnd) present() int { return m.seats - m.liars - m.absent }
 func (m keyEnd) quorum() int  { return quorumOf(m.seats) }
 
-// floor is min_seats: 20 of 25. The dead stay listed to make it up.
-func (m keyEnd) floor() int {
-	if m.flaw == anySize {
-		return 0
-	}
-	return (4*m.seats + 4) / 5
-}
-
 // listed is the size of the refounded key's roster, if so many liars answer the anchors, and interim is its quorum.
-func (m keyEnd) listed(liars int) int  { return max(m.present()+liars+m.newcomers, m.floor()) }
+func (m keyEnd) listed(liars int) int  { return m.present() + liars }
 func (m keyEnd) interim(liars int) int { return quorumOf(m.listed(liars)) }
 
 func (m keyEnd) mayRefound(liars int) bool {
@@ -124,7 +115,7 @@ func (m keyEnd) mayRefound(liars int) bool {
 	if m.flaw == byWitnesses {
 		former = m.seats/3 + 1
 	}
-	return m.present()+liars >= former && m.present()+liars+m.newcomers >= m.interim(liars)
+	return m.present()+liars >= former
 }
 
 func (m keyEnd) registers() bool {
@@ -253,7 +244,7 @@ func (m keyEnd) succeed(s keyEndState, h heir, able bool, do func(string, bool, 
 
 // closeInterim has the refounded key's one handover. All liars have answered the anchors, and so have seats.
 func (m keyEnd) closeInterim(s keyEndState, do func(string, bool, func(*keyEndState))) {
-	q, honest := m.interim(m.liars), m.present()+m.newcomers
+	q, honest := m.interim(m.liars), m.present()
 	listed := m.listed(m.liars)
 	waits := m.flaw == waitsForListed && s.restarted && listed-honest > spareOf(listed)
 	do("all copy the survivors", !waits, func(s *keyEndState) {
@@ -283,7 +274,7 @@ func (m keyEnd) Broken(s keyEndState) string {
 		return twoSuccessors
 	case s.accepted.has(forgedRoot):
 		return forgedHeir
-	case s.accepted.has(refounded) && m.liars <= m.seats/3 && 2*m.liars >= m.listed(m.liars):
+	case s.accepted.has(refounded) && m.liars <= m.seats/3 && m.liars >= m.interim(m.liars):
 		return seatsTaken
 	case s.receipt && (handover || refounding):
 		return receiptMissing
@@ -297,14 +288,14 @@ func (m keyEnd) Finished(s keyEndState) bool {
 }
 
 func (m keyEnd) Owes(keyEndState) promise {
-	survives := m.counted() && m.mayRefound(0) && m.present()+m.newcomers >= m.interim(m.liars)
+	survives := m.counted() && m.mayRefound(0) && m.present() >= m.interim(m.liars)
 	if m.beyond.progress || m.liars <= m.seats/3 && (m.present() >= m.quorum() || survives) {
 		return everyRun
 	}
 	return nothing
 }
 
-// TestTheRegister searches every number of liars and of absent members, with no newcomer and with enough of them.
+// TestTheRegister searches every number of liars and of absent members.
 // With over a third of liars, and less than a quorum, only forks are ruled out. The larger sizes try both ends of that.
 func TestTheRegister(t *testing.T) {
 	sizes := []int{4, 7, 10}
@@ -318,16 +309,14 @@ func TestTheRegister(t *testing.T) {
 				continue
 			}
 			for absent := range seats - liars + 1 {
-				for _, newcomers := range []int{0, seats / 3} {
-					m := keyEnd{seats: seats, liars: liars, absent: absent, newcomers: newcomers}
-					g, verdict, at := search(m)
-					if verdict != "" {
-						t.Fatalf("%+v: %s: %v", m, verdict, g.trace(m, at))
-					}
-					cases, states = cases+1, states+len(g.states)
-					if m.Owes(keyEndState{}) != nothing {
-						owed++
-					}
+				m := keyEnd{seats: seats, liars: liars, absent: absent}
+				g, verdict, at := search(m)
+				if verdict != "" {
+					t.Fatalf("%+v: %s: %v", m, verdict, g.trace(m, at))
+				}
+				cases, states = cases+1, states+len(g.states)
+				if m.Owes(keyEndState{}) != nothing {
+					owed++
 				}
 			}
 		}
@@ -338,26 +327,26 @@ func TestTheRegister(t *testing.T) {
 // TestTheRegisterNeedsEachRule plants a flaw in a case of 13 seats that holds without it.
 func TestTheRegisterNeedsEachRule(t *testing.T) {
 	for _, c := range []struct {
-		flaw                     flaw
-		liars, absent, newcomers int
-		want                     string
+		flaw          flaw
+		liars, absent int
+		want          string
 	}{
-		{noRegister, 0, 0, 0, stuck},
-		{waitsToAsk, 0, 3, 0, stuck},
-		{waitsForListed, 0, 6, 1, stuck},
-		{revivesUnaided, 0, 0, 0, twoSuccessors},
-		{leaseAlone, 0, 5, 0, twoSuccessors},
-		{signsFirst, 0, 5, 0, twoSuccessors},
-		{firstSeen, 0, 4, 0, stuck},
-		{noStandIn, 0, 5, 0, stuck},
-		{noCopying, 0, 6, 4, receiptMissing},
-		{noLease, 0, 5, 0, receiptMissing},
-		{anySize, 4, 6, 0, seatsTaken},
-		{byWitnesses, 1, 8, 4, receiptMissing},
-		{leaksEarly, 0, 0, 0, forgedHeir},
-		{anchorsGone, 0, 0, 0, stuck},
+		{noRegister, 0, 0, stuck},
+		{waitsToAsk, 0, 3, stuck},
+		{waitsForListed, 3, 3, stuck},
+		{revivesUnaided, 0, 0, twoSuccessors},
+		{leaseAlone, 0, 5, twoSuccessors},
+		{signsFirst, 0, 5, twoSuccessors},
+		{firstSeen, 0, 4, stuck},
+		{noStandIn, 0, 5, stuck},
+		{noCopying, 2, 6, receiptMissing},
+		{noLease, 0, 5, receiptMissing},
+		{byWitnesses, 4, 8, seatsTaken},
+		{byWitnesses, 1, 8, receiptMissing},
+		{leaksEarly, 0, 0, forgedHeir},
+		{anchorsGone, 0, 0, stuck},
 	} {
-		m := keyEnd{seats: 13, liars: c.liars, absent: c.absent, newcomers: c.newcomers}
+		m := keyEnd{seats: 13, liars: c.liars, absent: c.absent}
 		if _, verdict, _ := search(m); verdict != "" {
 			t.Errorf("%+v: %s", m, verdict)
 		}
@@ -368,19 +357,18 @@ func TestTheRegisterNeedsEachRule(t *testing.T) {
 
 // TestTheRegistersBoundsAreTight steps one member beyond each assumption.
 func TestTheRegistersBoundsAreTight(t *testing.T) {
-	beyond := func(liars, absent, newcomers int, mail, progress bool) keyEnd {
-		m := keyEnd{seats: 25, liars: liars, absent: absent, newcomers: newcomers}
+	beyond := func(liars, absent int, mail, progress bool) keyEnd {
+		m := keyEnd{seats: 25, liars: liars, absent: absent}
 		m.beyond.mail, m.beyond.progress = mail, progress
 		return m
 	}
-	check(t, "seventeen lie", beyond(17, 0, 0, false, false), twoSuccessors)
-	check(t, "eight lie and one disk is old", beyond(9, 0, 0, true, false), receiptMissing)
-	check(t, "eight lie and nine are absent", beyond(8, 9, 8, true, false), receiptMissing)
-	check(t, "five lie and twelve are absent", beyond(5, 12, 8, true, false), receiptMissing)
-	check(t, "four lie and twelve are absent", beyond(4, 12, 8, true, false), "")
-	check(t, "four fall silent and nine are absent", beyond(4, 9, 8, false, true), stuck)
-	check(t, "four fall silent and eight are absent", beyond(4, 8, 8, true, true), "")
-	check(t, "twelve are absent and nobody joins", beyond(0, 12, 0, false, true), stuck)
-	check(t, "twelve are absent and one joins", beyond(0, 12, 1, true, true), "")
-	check(t, "thirteen are absent", beyond(0, 13, 8, false, true), stuck)
+	check(t, "seventeen lie", beyond(17, 0, false, false), twoSuccessors)
+	check(t, "eight lie and one disk is old", beyond(9, 0, true, false), receiptMissing)
+	check(t, "eight lie and nine are absent", beyond(8, 9, true, false), receiptMissing)
+	check(t, "five lie and twelve are absent", beyond(5, 12, true, false), receiptMissing)
+	check(t, "four lie and twelve are absent", beyond(4, 12, true, false), "")
+	check(t, "four fall silent and nine are absent", beyond(4, 9, false, true), stuck)
+	check(t, "four fall silent and eight are absent", beyond(4, 8, true, true), "")
+	check(t, "twelve are absent", beyond(0, 12, true, true), "")
+	check(t, "thirteen are absent", beyond(0, 13, false, true), stuck)
 }

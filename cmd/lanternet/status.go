@@ -187,6 +187,9 @@ func verdict(s *call.Status) string {
 	case call.Sealed:
 		return fmt.Sprintf("member of %s, which is handing over from key %d to the next", section, s.Ref.Generation)
 	case call.Expired:
+		if s.Key.Register != 0 {
+			return fmt.Sprintf("the key of %s has expired; the anchors renew it once they hear from most of its members", section)
+		}
 		if s.Renewal != nil {
 			return fmt.Sprintf("the key of %s has expired; its renewal is agreed, and waits for `lanternet rescue`", section)
 		}

@@ -18,4 +18,6 @@ State: open.
 
 **Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. After a partition each anchor needs only its own operator, at any time. To let the anchors that stayed speak for the others [is not safe](../rescue.md#anchors-that-return). The bug stays open because it takes people.
 
-**Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`. None is lost.
+**Cure by the register.** A network that keeps [the register](../register.md) has a witness to every link, and heals by itself: `TestTheRegisterRevives`. The bug stays open for the networks that keep none, which is the default.
+
+**Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`, unless the network keeps the register. None is lost.

@@ -8,6 +8,6 @@ State: open.
 
 **Cause.** Only a quorum, which is over two thirds, can change the roster.
 
-**Fix.** [A rescue](../rescue.md) is built, and needs people. K3 shows that the survivors cannot safely go on alone. Spare voters heal such a section in models, and are not built.
+**Fix.** [A rescue](../rescue.md) is built, and needs people. K3 shows that the survivors cannot safely go on alone. [The register](../register.md) heals it unaided once the key has expired, if the network keeps one and most members are left. Spare voters heal such a section in models, and are not built.
 
 **Test.** `TestASectionGoesOnThatHasLostTwelveOfTwentyFive`, in `internal/lab/sim`, is expected to fail.

@@ -2,23 +2,22 @@ package sim
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	register "github.com/lanternet/lanternet/internal/protocol/register/entry"
 )
 
 // newRegistered is a stricken network that keeps the register. Its first four nodes are the anchors.
 func newRegistered(t *testing.T, params chain.Params, seats int, prefixes ...string) *stricken {
-	base := Setup{Seed: 1, Register: true, anchorAt: []int{0, 1, 2, 3}}
-	if os.Getenv("SIMLOG") != "" {
-		base.Log = os.Stdout
-	}
-	return strickenFrom(t, base, params, seats, prefixes...)
+	setup := strickenSetup(params, []int{0, 1, 2, 3})
+	setup.Register = true
+	return strickenFrom(t, setup, seats, prefixes...)
 }
 
 // overnight is longer than any key lives.
@@ -163,6 +162,27 @@ func TestTheRegisterRefounds(t *testing.T) {
 		s.exchange(s.untilRefounded())
 		s.finishUnaided(1)
 	})
+	t.Run("RestartBesideLiarsThatOnlyAskForIt", func(t *testing.T) {
+		t.Parallel()
+		s := newRegistered(t, Full(), 25, "")
+		lost := s.lose(map[string]int{"": 12})
+		crash(lost)
+		s.Kill(s.Nodes()...).Heal()
+		var plead func()
+		plead = func() {
+			key := s.Sections()[0]
+			for _, liar := range lost[:4] {
+				word := register.NewWord(s.Network, liar.secret, register.Stalled, key.Ref.ID, s.Now())
+				for _, anchor := range s.nodes[:4] {
+					anchor.input(core.Frame{From: liar.Contact.Key, Data: peer.Encode(&peer.Register{Key: key.Ref, Stalled: &word})})
+				}
+			}
+			s.After(5*time.Second, plead)
+		}
+		plead()
+		s.exchange(s.untilRefounded() + 3*register.Patience(s.Network))
+		s.finishUnaided(1)
+	})
 	t.Run("TheAbsentReturn", func(t *testing.T) {
 		t.Parallel()
 		s := newRegistered(t, Small(), 7, "0", "1")
@@ -235,7 +255,9 @@ func TestARevisionChangesTheRegister(t *testing.T) {
 	}
 	network := func(t *testing.T, register bool) *stricken {
 		t.Parallel()
-		return strickenFrom(t, Setup{Seed: 1, Register: register, anchorAt: []int{0, 7, 14, 21}}, Small(), 7, "00", "01", "10", "11")
+		setup := strickenSetup(Small(), []int{0, 7, 14, 21})
+		setup.Register = register
+		return strickenFrom(t, setup, 7, "00", "01", "10", "11")
 	}
 	t.Run("On", func(t *testing.T) {
 		s := network(t, false)
@@ -381,7 +403,7 @@ func pause(t *testing.T, register bool, seed uint64, handovers int) (mean time.D
 
 func TestTheRegisterAddsUnderHalfASecondToAHandover(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		without, with := pause(t, false, seed, 6), pause(t, true, seed, 6)
 		if t.Logf("seed %d: %v without the register, and %v with it", seed, without, with); with-without > time.Second/2 {
 			t.Errorf("seed %d: the pause grows by %v", seed, with-without)

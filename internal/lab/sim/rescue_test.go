@@ -27,7 +27,10 @@ func newStricken(t *testing.T, params chain.Params, seats int, prefixes ...strin
 
 // newStrickenWith takes the indices of the nodes that are anchors.
 func newStrickenWith(t *testing.T, anchors []int, params chain.Params, seats int, prefixes ...string) *stricken {
-	setup := strickenSetup(params, anchors)
+	return strickenFrom(t, strickenSetup(params, anchors), seats, prefixes...)
+}
+
+func strickenFrom(t *testing.T, setup Setup, seats int, prefixes ...string) *stricken {
 	var homes []address.Prefix
 	for _, prefix := range prefixes {
 		setup.Sections, homes = append(setup.Sections, Section{Prefix(prefix), seats}), append(homes, Prefix(prefix))

@@ -121,6 +121,10 @@ func (r *Registrant) MayRequest() bool {
 	return !r.bound() || r.revival.gather(func() { r.news = true })
 }
 
+// MayGoWithout reports whether a recovering member that has copied so many others may stop waiting for the rest.
+// That is so only under a refounded key, whose readers are told that mail may be missing.
+func (r *Registrant) MayGoWithout(copied int) bool { return r.bound() && r.revival.outwaited(copied) }
+
 // MaySign reports whether the member may sign the link of the statement that it has decided.
 func (r *Registrant) MaySign() bool {
 	n := r.Env.Net

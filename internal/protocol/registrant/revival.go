@@ -23,6 +23,7 @@ type revival struct {
 	// These are for a key that a refounding has made.
 	survey    *repair.Survey
 	surveying env.Timer // runs for as long as the survey is waited for
+	quorate   time.Time // when a recovering member had copied a quorum
 }
 
 func (v *revival) stop() {
@@ -59,6 +60,19 @@ func (v *revival) gather(gaveUp func()) (over bool) {
 		v.Env.Set(&v.surveying, entry.Patience(v.Env.Net), gaveUp)
 	}
 	return v.survey.Complete() || !v.surveying.Running()
+}
+
+// outwaited reports whether a recovering member of a refounded key has waited long enough for the rest, since it had
+// copied a quorum. Liars could otherwise ask for each refounding, and then keep all who have restarted waiting.
+func (v *revival) outwaited(copied int) bool {
+	t := v.Term
+	if !t.Interim() || !t.Member || v.Standing.RolledBack {
+		return false
+	}
+	if v.quorate.IsZero() && 1+copied >= t.Roster.Quorum() {
+		v.quorate = v.Env.Now
+	}
+	return !v.quorate.IsZero() && v.Env.Now.Sub(v.quorate) >= entry.Patience(v.Env.Net)
 }
 
 // publish makes the link of an entry, and tells the section, its neighbours and the anchors. It returns what it has
