@@ -14,7 +14,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release cross emulated quick test lint lint-python open-bugs devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release cross emulated quick test lint lint-python open-bugs devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes healing gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -141,6 +141,9 @@ overload: ## Offer four cores more than three times what they can carry, and see
 
 lifetimes: ## Run real processes through the expiry of keys and tickets, the table's refresh and a pruning (11 minutes)
 	go test -v -timeout 0 ./internal/lab/bench -workloads -run Lifetimes
+
+healing: build ## Stop sections of real processes in five ways, and see the register bring them back (12 minutes)
+	for script in internal/livetest/healing/[abc]*.py; do python3 -B $$script bin/lanternet || exit 1; done
 
 collapse: ## Give three cores a backlog of minutes, and see it drain (half an hour); FIVE_CORES names those and the load generator's, ONLY=name picks some
 	taskset -c $(FIVE_CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run 'Collapse/$(ONLY)'
