@@ -110,16 +110,6 @@ func (b *Builder) Refounding(key chain.Trusted, survivors int, changes ...func(*
 	return chain.Link{Statement: s, Certificate: b.Checkpoint(interim.Ref(b.Network)).Certificate}
 }
 
-// Entered returns a link from a key with the entry of that key's register in place of its certificate.
-func (b *Builder) Entered(key chain.Trusted, link chain.Link) chain.Link {
-	terms := &b.Network.First
-	if key.Register > 1 {
-		terms = &b.Network.Revisions()[key.Register-2].Terms
-	}
-	digest := chain.EntryDigest(b.Network, link.Digest(b.Network))
-	return chain.Link{Statement: link.Statement, Certificate: b.Certify(terms.Signers(), terms.Threshold, digest), Entered: true}
-}
-
 // Refound founds a section again from its first so many members, and returns the interim key.
 func (b *Builder) Refound(key chain.Trusted, survivors int) chain.Trusted {
 	link := b.Refounding(key, survivors)

@@ -37,7 +37,7 @@ func (f *rigFlags) register(cmd *cobra.Command) {
 func (f *rigFlags) check(cmd *cobra.Command, hasFile bool) (err error) {
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		switch needsFile := f.set.Lookup(flag.Name) != nil; {
-		case flag.Name == "json", flag.Name == "ed25519", flag.Name == "verbose", needsFile == hasFile:
+		case flag.Name == "json", flag.Name == "ed25519", flag.Name == "verbose", flag.Name == "register", needsFile == hasFile:
 		case needsFile:
 			err = fmt.Errorf("--%s needs a workload file", flag.Name)
 		default:

@@ -42,7 +42,7 @@ func simCommand() *cobra.Command {
 				draw.Log, draw.Frames, parallel = cmd.ErrOrStderr(), verbose > 1, 1
 			}
 			if len(args) == 1 {
-				rig.Ed25519, rig.Log, rig.Frames = draw.Ed25519, draw.Log, draw.Frames
+				rig.Ed25519, rig.Log, rig.Frames, rig.Register = draw.Ed25519, draw.Log, draw.Frames, draw.Register
 				return rig.run(cmd, args[0], asJSON)
 			}
 			last := seed
@@ -91,7 +91,7 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&draw.Plain, "plain", false, "draw as the campaign first did: mostly small sections, few attackers, and anchors that never go")
 	flags.BoolVar(&draw.Overload, "overload", false, "overload shared hosts by "+strings.Join(sim.Triggers(), ", ")+", and demand that the network drains afterwards")
 	flags.BoolVar(&draw.Turmoil, "turmoil", false, "draw small networks that split and merge under dense faults, with clients that are restarted, restored and wiped")
-	flags.BoolVar(&draw.Register, "register", false, "draw networks that keep the register and have no operator, with the further faults "+
+	flags.BoolVar(&draw.Register, "register", false, "keep the register; a seed then has no operator, and the further faults "+
 		strings.Join(sim.Disasters(), ", "))
 	flags.BoolVar(&draw.Jobs, "jobs", false, "like --users, but the clients send jobs to a work queue")
 	flags.BoolVar(&draw.Users, "users", false, "draw clients with devices, files, rules and stamps, and the faults "+

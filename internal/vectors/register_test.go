@@ -34,12 +34,22 @@ func TestRegisterVectors(t *testing.T) {
 	}
 }
 
+// entered returns a link from a key with the entry of that key's register in place of its certificate.
+func (s *stage) entered(key chain.Trusted, link chain.Link) chain.Link {
+	terms := &s.Network.First
+	if key.Register > 1 {
+		terms = &s.Network.Revisions()[key.Register-2].Terms
+	}
+	digest := chain.EntryDigest(s.Network, link.Digest(s.Network))
+	return chain.Link{Statement: link.Statement, Certificate: s.Certify(terms.Signers(), terms.Threshold, digest), Entered: true}
+}
+
 func revival(s *stage) {
 	old := s.At("000")
 	s.Advance(7 * time.Hour)
 	leaked := s.Branch()
 	next := s.Change(old)
-	entered := s.Entered(old, s.Last())
+	entered := s.entered(old, s.Last())
 	s.refuse("the entry by itself", missing, links(entered))
 	s.show("with a checkpoint", accepted, s.checkpointFor(next, entered))
 	s.show("the members' certificate of the same statement", accepted, links(s.Last()))
@@ -66,11 +76,11 @@ func revivedMerge(s *stage) {
 		for _, child := range children {
 			keys[child.ID(s.Network)] = chain.Trusted{Key: child, Ref: child.Ref(s.Network)}
 		}
-		entered = append(entered, s.Entered(parent, link))
+		entered = append(entered, s.entered(parent, link))
 	}
 	s.Advance(7 * time.Hour)
 	next := s.Renew(merged)
-	s.show("each link is an entry", accepted, s.checkpointFor(next, append(entered, s.Entered(merged, s.Last()))...))
+	s.show("each link is an entry", accepted, s.checkpointFor(next, append(entered, s.entered(merged, s.Last()))...))
 	s.trusts(next)
 }
 
@@ -80,7 +90,7 @@ func falseRegisterEntries(s *stage) {
 	other := s.Branch()
 	other.Change(old)
 	s.Renew(old)
-	genuine := s.Entered(old, s.Last())
+	genuine := s.entered(old, s.Last())
 	changed := func(change func(*chain.Link)) *chain.Proof {
 		link := genuine
 		change(&link)
@@ -101,7 +111,7 @@ func earlyEntry(s *stage) {
 	s.Advance(time.Hour)
 	anchors := s.Branch()
 	rival := anchors.Change(old)
-	s.refuse("it is passed over", missing, s.checkpointFor(rival, s.Entered(old, anchors.Last())))
+	s.refuse("it is passed over", missing, s.checkpointFor(rival, s.entered(old, anchors.Last())))
 	next := s.Renew(old)
 	s.show("the real link is followed", accepted, links(s.Last()))
 	s.trusts(next)
@@ -120,10 +130,10 @@ func rebinding(s *stage) {
 	on := s.Revise(s.NewAnchors, func(t *chain.Terms) { t.Register, t.Threshold = true, 3 })
 	bound := s.Renew(unbound)
 	binding := s.Last()
-	s.refuse("an entry from a key that is not bound", invalid, links(s.Entered(unbound, binding)))
+	s.refuse("an entry from a key that is not bound", invalid, links(s.entered(unbound, binding)))
 	s.Advance(7 * time.Hour)
 	next := s.Renew(bound)
-	proof := s.checkpointFor(next, binding, s.Entered(bound, s.Last()))
+	proof := s.checkpointFor(next, binding, s.entered(bound, s.Last()))
 	s.refuse("an entry in a register that is not known yet", missing, proof)
 	s.show("its revision", accepted, on)
 	s.show("the entry again", accepted, proof)

@@ -68,6 +68,7 @@ func all() []mutant {
 		strangerMutants(),
 		succession(),
 		rescues(),
+		registers(),
 		tableMutants(),
 		tickets(),
 	)

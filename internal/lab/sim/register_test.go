@@ -279,6 +279,16 @@ func TestARevisionChangesTheRegister(t *testing.T) {
 		outage.Heal()
 		s.staysStopped(s.untilRefounded())
 	})
+	t.Run("OffWhileASectionIsStopped", func(t *testing.T) {
+		s := network(t, true)
+		away := s.PowerOff(s.ordinary("00")...)
+		publish(s.World, s.nodes[20], func(t *chain.Terms) { t.Register = false })
+		s.Run(s.overnight())
+		away.Heal()
+		s.exchange(Deadline)
+		s.awaitRegister(0)
+		s.finishUnaided(0)
+	})
 	t.Run("Renewed", func(t *testing.T) {
 		s := network(t, true)
 		publish(s.World, s.nodes[20], func(*chain.Terms) {})
@@ -409,4 +419,20 @@ func TestTheRegisterAddsUnderHalfASecondToAHandover(t *testing.T) {
 			t.Errorf("seed %d: the pause grows by %v", seed, with-without)
 		}
 	}
+}
+
+// The anchors go just as a section has decided. It has sealed, so its mail waits for them.
+func TestNoLinkIsSignedWithoutItsEntry(t *testing.T) {
+	t.Parallel()
+	s := newRegistered(t, Small(), 7, "0", "1")
+	var away *Outage
+	s.ambushOnce("Preview", "1", func() { away = s.PowerOff(s.nodes[:2]...) })
+	s.Await("the ambush", s.Network.Params.Lifetime, func() bool { return away != nil })
+	sealed := s.Section(Prefix("1").First()).Ref
+	if s.Run(2 * time.Minute); s.Section(Prefix("1").First()).Ref != sealed {
+		t.Fatal("a key got a successor with no entry")
+	}
+	away.Heal()
+	s.exchange(Deadline)
+	s.finishUnaided(0)
 }

@@ -195,7 +195,7 @@ func (l *linker) addLink(from quorum.PublicKey, linked *peer.Linked) {
 		digest := linked.Digest(l.env.Net)
 		expected := t.Decided == nil || t.Decided.Digest(l.env.Net) == digest
 		// The register's entry is no link while the key is live, and the members must go on signing one.
-		counts := linked.Kind != chain.Refound && !(linked.Entered && l.atlas.Live(t.Key))
+		counts := linked.Kind != chain.Refound && (!linked.Entered || !l.atlas.Live(t.Key))
 		if expected && counts && linked.Certified(l.env.Net, t.Key) == nil {
 			l.hold(&linked.Link)
 		}

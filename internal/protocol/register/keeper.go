@@ -42,15 +42,18 @@ func New(e *env.Env, a *atlas.Atlas) *Keeper {
 	return &Keeper{judge: judge{env: e, atlas: a, book: book{e}}, hearings: map[chain.Ref]*hearing{}}
 }
 
-// Fellow reports whether this node and another are anchors, and the other has been named to keep a register.
+// Fellow reports whether this node and another are anchors of a network that has had the register. Keys stay bound for
+// a while after it has been turned off.
 func (k *Keeper) Fellow(node quorum.PublicKey) bool {
 	n := k.env.Net
-	keeps := func(terms *chain.Terms) bool {
-		_, listed := terms.AnchorAt(node)
-		return listed && terms.Register && k.env.Now.Before(n.StampsEnd(terms))
+	some := func(test func(*chain.Terms) bool) bool {
+		return test(&n.First) || slices.ContainsFunc(n.Revisions(), func(r chain.Revision) bool { return test(&r.Terms) })
 	}
-	later := func(r chain.Revision) bool { return keeps(&r.Terms) }
-	return k.atlas.Anchor() && (keeps(&n.First) || slices.ContainsFunc(n.Revisions(), later))
+	names := func(terms *chain.Terms) bool {
+		_, listed := terms.AnchorAt(node)
+		return listed && k.env.Now.Before(n.StampsEnd(terms))
+	}
+	return k.atlas.Anchor() && some(func(terms *chain.Terms) bool { return terms.Register }) && some(names)
 }
 
 // registrar returns the terms of a key's anchors, or nil unless this node is one of them.
