@@ -142,8 +142,9 @@ overload: ## Offer four cores more than three times what they can carry, and see
 lifetimes: ## Run real processes through the expiry of keys and tickets, the table's refresh and a pruning (11 minutes)
 	go test -v -timeout 0 ./internal/lab/bench -workloads -run Lifetimes
 
-healing: build ## Stop sections of real processes in five ways, and see the register bring them back (12 minutes)
-	for script in internal/livetest/healing/[abc]*.py; do python3 -B $$script bin/lanternet || exit 1; done
+healing: build clients/typescript/node_modules ## Stop sections of real processes in six ways, and see the register bring them back (15 minutes)
+	cd clients/typescript && npm run build
+	for script in internal/livetest/healing/[a-d]*.py; do python3 -B $$script bin/lanternet || exit 1; done
 
 collapse: ## Give three cores a backlog of minutes, and see it drain (half an hour); FIVE_CORES names those and the load generator's, ONLY=name picks some
 	taskset -c $(FIVE_CORES) go test -v -timeout 0 ./internal/lab/bench -workloads -run 'Collapse/$(ONLY)'

@@ -255,8 +255,8 @@ func describeRegister(w io.Writer, indent string, t *chain.Terms, p *chain.Param
 		return
 	}
 	fmt.Fprintf(w, "%sThe register is on: a stopped section comes back unaided, if most of its members do.\n", indent)
-	fmt.Fprintf(w, "%sBut all mail stops if %d of the %s are away for %s.\n",
-		indent, len(t.Anchors)-t.Threshold+1, count(len(t.Anchors), "anchor"), away)
+	fmt.Fprintf(w, "%sBut all mail stops if too many anchors are away for %s: it takes %d of %d to go on.\n",
+		indent, away, t.Threshold, len(t.Anchors))
 }
 
 func listChanges[T comparable](w io.Writer, before, after []T, name func(T) string) {
