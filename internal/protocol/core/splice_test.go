@@ -42,6 +42,13 @@ func FuzzSplice(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) { splice(t, seed) })
 }
 
+// FuzzSpliceWithTheRegister has four anchors that keep one, and keys that expire more often.
+func FuzzSpliceWithTheRegister(f *testing.F) {
+	f.Add(uint64(2))
+	f.Add(uint64(3))
+	f.Fuzz(func(t *testing.T, seed uint64) { spliceIn(t, seed, true) })
+}
+
 // The attacker is a stranger, or also one member of each section, or also the whole last section.
 const spliceStranger, spliceMember, spliceSection = 0, 1, 2
 
@@ -101,13 +108,18 @@ func listOf[T any, P interface {
 	return wire.Func(func(c *wire.Coder) { wire.List[T, P](c, list, call.MaxMarks) })
 }
 
-func splice(t testing.TB, seed uint64) int {
+func splice(t testing.TB, seed uint64) int { return spliceIn(t, seed, false) }
+
+func spliceIn(t testing.TB, seed uint64, register bool) int {
 	random := rand.New(rand.NewPCG(seed, 2))
 	links, tickets := 1+random.IntN(3), seed%3 == 1
 	w := newAlteredNetwork(t, random.IntN(3), func(config *genesis.Config) {
 		if config.Links = links; tickets {
 			config.Limits = ticket.Limits{Slots: 2, DialBack: time.Second, Lifetime: 7 * 24 * time.Hour}
 			config.Nodes[1].Anchor, config.Nodes[2].Anchor = seed%2 == 0, seed%2 == 0
+		}
+		for i := 0; i < 4 && register; i++ {
+			config.Register, config.Nodes[i].Anchor = true, true
 		}
 	})
 	if seed%3 == 2 { // so that room is short, and senders must inquire
@@ -179,7 +191,7 @@ func splice(t testing.TB, seed uint64) int {
 			w.turn(n, core.Leave{})
 		case choice < 13:
 			w.now = w.now.Add(w.Params.Renewal)
-		case choice < 14 && seed%5 == 0:
+		case choice < 14 && seed%5 == 0, choice < 17 && register:
 			w.now = w.now.Add(w.Params.Lifetime)
 		case choice < 15:
 			w.turn(n, core.Lost{Peer: s.pick().Key})

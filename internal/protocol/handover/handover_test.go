@@ -13,6 +13,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/merge"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/recovery"
+	"github.com/lanternet/lanternet/internal/protocol/registrant"
 	"github.com/lanternet/lanternet/internal/protocol/roster"
 	"github.com/lanternet/lanternet/internal/protocol/term"
 	"github.com/lanternet/lanternet/internal/protocol/term/termtest"
@@ -36,7 +37,7 @@ func start(n *termtest.Node) *member {
 	disk := recovery.NewDisk(p, true, recovery.Without{})
 	s.Recovery = recovery.New(p, disk, recovery.NewCounters(p.Env), s.Health, nil)
 	s.Roster = roster.New(p, s.Health, s.Merge)
-	s.Leaders = leader.New(p.Env, p.Atlas)
+	s.Leaders, s.Register = leader.New(p.Env, p.Atlas), registrant.New(p)
 	m := &member{Node: n, Sources: s}
 	m.Handover = handover.New(p, s, m)
 	p.Atlas.Activate()

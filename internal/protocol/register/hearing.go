@@ -155,6 +155,9 @@ func (h *hearing) valid(_ time.Time, value []byte) bool {
 	if !h.inquired() || wire.Decode(value, claim) != nil || claim.Parent.Ref(n) != h.key.Ref {
 		return false
 	}
+	if _, err := claim.Children(n); err != nil {
+		return false
+	}
 	statement := &claim.Statement
 	switch {
 	case statement.Kind == chain.Refound:

@@ -173,7 +173,7 @@ func (r *Registrant) Intent(from quorum.PublicKey, m *peer.Intent) {
 	switch {
 	case m.Key.Generation < t.Ref.Generation && m.Again:
 		r.Trust.SendHello(from) // The sender is sealed until it hears of the new key.
-	case m.Key != t.Ref || !t.Roster.Has(from) || !r.bound():
+	case m.Key != t.Ref || !r.bound() || !t.Roster.Has(from):
 	case t.Link != nil && m.Again:
 		r.Env.Send(chain.Contact{Key: from}, &peer.Linked{Link: *t.Link})
 	case r.entry != nil && m.Again:

@@ -22,16 +22,18 @@ func (s *Succession) Code(c *wire.Coder) {
 	s.Parent.Code(c)
 	s.Statement.Code(c)
 	wire.Optional(c, &s.Yield)
-	c.Require((s.Yield != nil) == (s.Statement.Kind == chain.Absorb), "only an absorption has a yield, and it must")
 }
 
 // Children returns the keys that s makes: none for a yield, and the merged key for an absorption.
 func (s *Succession) Children(n *chain.Network) ([]*chain.Key, error) {
+	if (s.Yield != nil) != (s.Statement.Kind == chain.Absorb) {
+		return nil, fmt.Errorf("%w: only an absorption has a yield, and it must", chain.ErrInvalid)
+	}
 	if s.Yield == nil {
 		return s.Statement.Apply(n, &s.Parent)
 	}
-	if s.Parent.Prefix.Len() == 0 {
-		return nil, fmt.Errorf("%w: the only section cannot absorb another", chain.ErrInvalid)
+	if s.Parent.Prefix.Len() == 0 || s.Yield.Parent.Prefix != s.Parent.Prefix.Sibling() {
+		return nil, fmt.Errorf("%w: a section can absorb only its sibling", chain.ErrInvalid)
 	}
 	parents, halves := [2]*chain.Key{&s.Parent, &s.Yield.Parent}, [2]*chain.Statement{&s.Statement, &s.Yield.Link.Statement}
 	if chain.Side(s.Parent.Prefix) == 1 {
