@@ -27,7 +27,7 @@ Suppose that a link from K can be accepted though no lasting witness has heard o
 - A refounding goes on where a restarted member would wait. With over four liars it can lose a receipt. Readers are told, by `refounded`.
 - A section whose disks were all rolled back within one key's life is revived with what they hold. No person is asked.
 
-**Which network should choose which.** The stand-in runs alike both ways ([below](#figures)), so speed does not decide. One whose operators can be reached within a day should leave it off, since its anchors are then no single point of failure for mail. One with nobody on call, and four anchors at different providers, should turn it on. With fewer than four, the loss of any one anchor stops all mail within five hours.
+**Which network should choose which.** One whose operators can be reached within a day should leave it off, since its anchors are then no single point of failure for mail. One with nobody on call, and four anchors at different providers, should turn it on. With fewer than four, the loss of any one anchor stops all mail within five hours.
 
 ## What was cut from the second design
 
@@ -47,7 +47,27 @@ Suppose that a link from K can be accepted though no lasting witness has heard o
 
 ## Figures
 
-FIGURES
+| What | Without | With | How |
+|---|---|---|---|
+| From the seal to the link, mean of six handovers at 25 seats, for three seeds | 0.60, 0.69, 0.57 s | 0.87, 0.98, 0.79 s | `TestTheRegisterAddsUnderHalfASecondToAHandover`, with frames of up to 150 ms |
+| 8,000 live keys at once, at the busiest anchor | | 5.1 s of one core | `BenchmarkAllSections`, with real signatures. It has no TLS handshake and no disk. |
+| 8,000 expired keys at once | | 14.1 s of one core | The same |
+
+The pause grows by four hops: the intents, the claim, the signatures and the entry. A section that yields waits for two handovers, and for the anchors to hold the yield. That was not measured.
+
+On real processes (`make healing`), with keys that live for 90 s, from the healing to a new letter's receipt, in three runs:
+
+| Script | Fault | Seconds | The cure |
+|---|---|---|---|
+| `a1` | All are off for 110 s | 6.1, 0.5, 5.9 | Revived |
+| `a2` | Three of seven are paused for 110 s | 3.0, 3.0, 3.0 | Revived |
+| `b` | Twelve of 25 die | 128, 129, 126 | Refounded 30 s after the expiry |
+| `c1` | Nine of 25 lose power, and four return | 115, 116, 114 | The same |
+| `c2` | Six of seven return, beside a stopped neighbour | 86, 87, 85 | Revived at the expiry |
+
+The scripts first demanded that a drain exits with 0. After a refounding it exits with 6, since that is how the reader is told. So `b` and `c1` now demand that, with its reason, and every letter in order as before.
+
+Without the register, `lanternet-lab sim` gave the same trace as before for ten seeds, and for two of `--turmoil`.
 
 ## What the search found
 
