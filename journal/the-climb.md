@@ -94,3 +94,22 @@ The same nodes then passed on 25 machines, with all 97,277 messages: [the report
 
 **Question.** Standbys now put off their wide questions once their partners have taken their offers, and a half idle machine batches less. Does the healing now have a margin, and is the quiet p99 within 800 ms?
 Beyond 256 machines this network delays the first packet between two that have been silent. So 260 is the smallest run that shows what 1,000 will meet, and those can be afforded once.
+
+**Answer. It failed,** with the nodes of 24ec8371, less its last tidying, and seed 7. Of 1,012,556 messages 916 had late receipts, and 495 had none when the run ended. Every message with a receipt was read once and in order.
+[The report](the-climb-260-failed-report.txt) has every stretch, and is made from [the merged summary](the-climb-260-failed.gz).
+
+| | 100 machines | 260 |
+|---|---|---|
+| Quiet: p50, p99 (ms) | 704, 1,049 | 644, 1,332 |
+| Quiet: CPU (ms) and frames for a message | 35, 33 | 44, 44 |
+| Quiet: busy, without the hypervisor's share | 39% | 50% |
+| Second half of the cut, for a machine in a second: takeovers; repeated questions | 2.3; 15 | 7.8; 68 |
+| Repeated questions for a machine, in each 10 s after the heal | 66; few | 116; 98; 101; 102 |
+| Largest node (MiB) | 90 | 128 |
+
+- **Less batching lost, in p99 too.** It took the slower machines to their limit, and waits for a CPU replaced the batches in the tail.
+- **The questions fed themselves again,** and this time they began during the cut. Machines were full for 40 s.
+
+## What else takes the cores
+
+**Question.** A fifth of every machine goes to neither the nodes nor the hypervisor. That is 0.7 ms for a frame, or 2 ms for a sync, and the runs so far cannot tell the two apart. Twelve machines with accounts for each process can, with the stores on each of their two file systems by turns.
