@@ -186,6 +186,9 @@ func benchCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&flags.Lifetime, "lifetime", 0, "let keys live this long, and not 6h, so that they are renewed during the run")
+	// Small sections fit a path of 15 on one machine. They are off because they make rounds cheaper than real ones, so
+	// turn them on only with --lopsided. See journal/long-paths.md.
+	cmd.Flags().IntVar(&flags.Seats, "seats", 0, "give sections at least this `number` of seats, and not 20")
 	cmd.Flags().BoolVar(&flags.Tickets, "tickets", false, "make newcomers get tickets, which last as long as keys")
 	// JSON is for scripts that compare runs, and is off because people read text more easily. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as one JSON object")
