@@ -49,7 +49,7 @@ func registerTrial(flags *pflag.FlagSet, options *trial.Options, s *shape) {
 	// gain was measured, and it has no journal entry.
 	flags.BoolVar(&options.MortalAnchors, "mortal-anchors", false, "let churn and faults hit the anchors too")
 	flags.Uint8Var(&s.lopsided, "lopsided", 0, "form a lopsided tree of this `depth`, so that every message crosses one more section than that")
-	flags.StringVar(&s.hardware, "hardware", "", "act as this `kind` of real machine, in place of the file's hardware: vm1 or vm2")
+	flags.StringVar(&s.hardware, "hardware", "", "act as this `kind` of real machine, in place of the file's hardware: vm1, vm2 or tunnelled")
 	flags.DurationVar(&options.Patience, "patience", 0, "wait this much beyond the deadline for late receipts")
 }
 
