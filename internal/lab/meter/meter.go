@@ -18,6 +18,9 @@ import (
 // unread takes the frames of which no message was handled: from barred peers, malformed, or with no room to answer.
 const unread = "peer (unread)"
 
+// Event starts the name of each kind that is only counted, and takes no time or frames of its own.
+const Event = "event "
+
 // Book finds the slots of a table quickly. Nodes may share one if they never run at once.
 type Book struct {
 	table *Table
@@ -31,14 +34,30 @@ type key struct {
 	stage string
 	cargo int // one more than the kind of the message in a packet or an answer
 	wide  bool
+	sort  sort
+	event bool
+	cause *slot // of a question that the node has begun
 }
 
 // NewBook returns a book of a table that has no other.
 func NewBook(table *Table) *Book { return &Book{table, map[key]*slot{}} }
 
 func (b *Book) find(subject any) *slot {
-	k := key{of: reflect.TypeOf(subject)}
-	var cargo []byte
+	k, cargo := keyOf(subject)
+	return b.slot(k, func() string { return name(subject, k, cargo) })
+}
+
+func (b *Book) slot(k key, name func() string) *slot {
+	s := b.slots[k]
+	if s == nil {
+		s = b.table.slot(name())
+		b.slots[k] = s
+	}
+	return s
+}
+
+func keyOf(subject any) (k key, cargo []byte) {
+	k = key{of: reflect.TypeOf(subject), sort: sortOf(subject)}
 	switch s := subject.(type) {
 	case string:
 		k.stage = s
@@ -54,12 +73,7 @@ func (b *Book) find(subject any) *slot {
 	if len(cargo) > 0 {
 		k.cargo = 1 + int(cargo[0])
 	}
-	s := b.slots[k]
-	if s == nil {
-		s = b.table.slot(name(subject, k, cargo))
-		b.slots[k] = s
-	}
-	return s
+	return k, cargo
 }
 
 func name(subject any, k key, cargo []byte) string {
@@ -77,10 +91,10 @@ func name(subject any, k key, cargo []byte) string {
 	if inner, ok := peer.DecodeAs[peer.Message](cargo); ok {
 		name += "/" + reflect.TypeOf(inner).Elem().Name()
 	}
-	if k.wide {
+	if k.wide && k.sort.about == "" {
 		name += "/again"
 	}
-	return name
+	return name + k.sort.String()
 }
 
 // closures matches what the compiler adds to the name of the function in which a closure or a method value is made.
@@ -103,6 +117,7 @@ type Meter struct {
 	began   time.Duration
 	sent    env.Traffic
 	frame   frame
+	asked   uint64 // the salt of the last packet with which the node began a question
 }
 
 // frame is the one whose messages are being handled. It counts under the largest, with the time taken to open it.
@@ -151,8 +166,29 @@ func (m *Meter) Trace(subject any, size int, sent env.Traffic) {
 	}
 }
 
-// Sending implements env.Tracer. Trace has the totals, which are all that a meter needs.
-func (m *Meter) Sending(quorum.PublicKey, peer.Message, bool) {}
+// Sending implements env.Tracer. It counts each question about a section that the node begins, by the work that began it.
+func (m *Meter) Sending(_ quorum.PublicKey, message peer.Message, _ bool) {
+	packet, routed := message.(*peer.Packet)
+	if _, direct := message.(*peer.Ask); !direct && (!routed || packet.Hops > 1 || packet.Salt == m.asked) {
+		return
+	}
+	k, _ := keyOf(message)
+	if k.sort.about == "" || m.current == nil {
+		return
+	}
+	way := "direct"
+	if routed {
+		way, m.asked = "routed", packet.Salt
+	}
+	k.event, k.cause = true, m.current
+	name := func() string { return Event + "ask " + way + k.sort.String() + " in " + m.current.String() }
+	m.book.slot(k, name).count.Add(1)
+}
+
+// Event implements env.Tracer.
+func (m *Meter) Event(name string) {
+	m.book.slot(key{stage: name, event: true}, func() string { return Event + name }).count.Add(1)
+}
 
 func (m *Meter) closeFrame() {
 	f := m.frame

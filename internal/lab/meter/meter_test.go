@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/env"
@@ -77,5 +78,35 @@ func BenchmarkTrace(b *testing.B) {
 	m, vote := New(NewBook(new(Table)), quorum.PublicKey{}, func() time.Duration { return 0 }), &peer.Vote{}
 	for b.Loop() {
 		m.Trace(vote, 100, env.Traffic{})
+	}
+}
+
+func TestQuestionsAreToldApartAndCountedWhereTheyBegin(t *testing.T) {
+	table := new(Table)
+	m := New(NewBook(table), quorum.PublicKey{}, func() time.Duration { return 0 })
+	packet := func(ask *peer.Ask, attempt, hops int) *peer.Packet {
+		return &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(ask)}, Attempt: attempt, Hops: hops, Salt: uint64(1 + hops)}
+	}
+	m.Trace("turn end", 0, env.Traffic{})
+	for range 3 { // one question, sent to three nodes
+		m.Sending(quorum.PublicKey{}, packet(&peer.Ask{Census: true}, 2, 1), false)
+	}
+	m.Sending(quorum.PublicKey{}, &peer.Ask{}, false)
+	m.Event("turn: excused")
+	m.Trace(packet(&peer.Ask{}, 9, 3), 0, env.Traffic{})
+	m.Sending(quorum.PublicKey{}, packet(&peer.Ask{}, 9, 4), false) // relayed
+	m.Trace(&peer.Tell{Census: new(chain.Census), Leap: new(chain.Leap)}, 0, env.Traffic{})
+
+	var got Kinds
+	table.AddTo(&got)
+	want := Kinds{}
+	for _, name := range []string{
+		"turn end", "event ask routed/census/try2 in turn end", "event ask direct/key in turn end", "event turn: excused",
+		"peer Packet/Ask/key/try5", "peer Tell/census+links",
+	} {
+		want[name] = Row{Count: 1}
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
 	}
 }

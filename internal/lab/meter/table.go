@@ -60,7 +60,7 @@ const Other = "other"
 // Table is the rows of a process. It has no pointers, so another process can map it and read it at no cost to this one.
 type Table struct {
 	used  atomic.Int32
-	slots [512]slot // a node has about 200 kinds
+	slots [1024]slot // a node has about 300 kinds
 }
 
 type slot struct {
@@ -70,6 +70,8 @@ type slot struct {
 	name   [76]byte
 }
 
+func (s *slot) String() string { return string(s.name[:s.length]) }
+
 // slot returns the slot of a name. Only one goroutine may call it.
 func (t *Table) slot(name string) *slot {
 	used := int(t.used.Load())
@@ -78,7 +80,7 @@ func (t *Table) slot(name string) *slot {
 	}
 	name = name[:min(len(name), len(slot{}.name))]
 	for i := range used {
-		if s := &t.slots[i]; string(s.name[:s.length]) == name {
+		if s := &t.slots[i]; s.String() == name {
 			return s
 		}
 	}
@@ -92,7 +94,7 @@ func (t *Table) slot(name string) *slot {
 func (t *Table) AddTo(kinds *Kinds) {
 	for i := range t.used.Load() {
 		s := &t.slots[i]
-		kinds.add(string(s.name[:s.length]), Row{
+		kinds.add(s.String(), Row{
 			s.count.Load(), s.frames.Load(), s.bytes.Load(), s.framesOut.Load(), s.bytesOut.Load(), s.nanoseconds.Load() / 1000,
 		}, 1)
 	}

@@ -32,8 +32,11 @@ func (t *tracer) Trace(subject any, size int, sent env.Traffic) {
 }
 
 func (t *tracer) Sending(to quorum.PublicKey, m peer.Message, durable bool) {
+	t.meter.Sending(to, m, durable)
 	t.recorder.Sending(to, m, durable)
 }
+
+func (t *tracer) Event(name string) { t.meter.Event(name) }
 
 func (t *tracer) Now() time.Time     { return time.Now() }
 func (t *tracer) CPU() time.Duration { return t.cpu }

@@ -49,6 +49,8 @@
 //
 //	peer Propose               handling a peer's message
 //	peer Packet/Parcel         the same, by what a packet carries; /again is a later attempt
+//	peer Packet/Ask/key/try2   a question for a key or a census, by its attempt; in an answer, +links is with links
+//	event ...                  a choice that is only counted, such as a question that some work began
 //	call Send, input Lost      a client's call, or another input
 //	timer outbox.awaitReceipt  a timer, by the function that it runs or in which that was written
 //	turn ...                   a stage that ends each turn

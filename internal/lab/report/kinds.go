@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternet/lanternet/internal/lab/meter"
 )
@@ -53,10 +54,16 @@ func most(kinds []Kind, n int, weight func(Kind) float64) []Kind {
 // frameMicroseconds is about what a frame costs at one end, besides the protocol's work.
 const frameMicroseconds = 100
 
+// eventMicroseconds ranks events among the work. Most of them begin an exchange with another section.
+const eventMicroseconds = 2000
+
 // fold returns kinds with all but the n dearest under meter.Other.
 func fold(kinds meter.Kinds, n int) (folded meter.Kinds) {
 	weight := func(name string) int64 {
 		r := kinds[name]
+		if strings.HasPrefix(name, meter.Event) {
+			return eventMicroseconds * r.Count
+		}
 		return r.CPU + frameMicroseconds*(r.Frames+r.FramesOut)
 	}
 	names := slices.SortedFunc(maps.Keys(kinds), func(a, b string) int { return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(a, b)) })

@@ -3,9 +3,12 @@ package report
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/lanternet/lanternet/internal/lab/meter"
 )
 
 // span is a line of the timeline, a stretch, or the whole run.
@@ -124,6 +127,44 @@ func writeKinds(out io.Writer, s span) {
 	_ = table.Flush() // the caller's Builder takes everything
 }
 
+// writeQuestions has a column for each span, and a line for each event, and for each sort of question or answer that
+// was received. It leaves out the rare ones.
+func writeQuestions(out io.Writer, spans []span) {
+	const rare = 0.01 // of the most frequent of its class
+	rates, peaks, top := map[string][]float64{}, map[string]float64{}, map[string]float64{}
+	class := func(name string) string { return strings.Fields(name)[0] }
+	for i, s := range spans {
+		for _, k := range s.Kinds {
+			asking := strings.Contains(k.Name, "/census") || strings.Contains(k.Name, "/key")
+			if !asking && !strings.HasPrefix(k.Name, meter.Event) {
+				continue
+			}
+			if rates[k.Name] == nil {
+				rates[k.Name] = make([]float64, len(spans))
+			}
+			rates[k.Name][i] = s.rate(k.Count)
+			peaks[k.Name] = max(peaks[k.Name], s.rate(k.Count))
+			top[class(k.Name)] = max(top[class(k.Name)], peaks[k.Name])
+		}
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 1, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "\nquestions and turns, a second\t")
+	for _, s := range spans {
+		fmt.Fprint(table, s.name, "\t")
+	}
+	for _, name := range slices.Sorted(maps.Keys(rates)) {
+		if peaks[name] < rare*top[class(name)] {
+			continue
+		}
+		fmt.Fprint(table, "\n", strings.TrimPrefix(name, meter.Event), "\t")
+		for _, rate := range rates[name] {
+			fmt.Fprintf(table, "%.0f\t", rate)
+		}
+	}
+	fmt.Fprintln(table)
+	_ = table.Flush() // the caller's Builder takes everything
+}
+
 // writeWork says what the nodes did, span by span.
 func (r *Report) writeWork(out io.Writer) {
 	fmt.Fprintln(out)
@@ -131,6 +172,7 @@ func (r *Report) writeWork(out io.Writer) {
 	writeLeaders(out, "frames received in a second", r.moments(), framesIn)
 	writeLeaders(out, "frames sent in a second, by cause", r.moments(), framesOut)
 	writeLeaders(out, "ms of CPU in a second", r.moments(), cpu)
+	writeQuestions(out, r.moments())
 	for _, s := range r.parts() {
 		writeKinds(out, s)
 	}

@@ -12,6 +12,8 @@ type Tracer interface {
 	Trace(subject any, size int, sent Traffic)
 	// Sending says that the work has sent or promised a message. What is only mentioned is left out.
 	Sending(to quorum.PublicKey, m peer.Message, durable bool)
+	// Event counts a choice that no message shows, such as why a member has taken its turn.
+	Event(name string)
 }
 
 // Traffic is the frames that a node has begun, and the bytes that it has put in frames.
@@ -21,5 +23,12 @@ type Traffic struct{ Frames, Bytes int64 }
 func (e *Env) Trace(subject any, size int) {
 	if e.Tracer != nil {
 		e.Tracer.Trace(subject, size, e.sent)
+	}
+}
+
+// Event tells the tracer, if there is one. The name must be one of a few constants.
+func (e *Env) Event(name string) {
+	if e.Tracer != nil {
+		e.Tracer.Event(name)
 	}
 }

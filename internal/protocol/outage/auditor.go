@@ -40,6 +40,7 @@ type Auditor struct {
 
 	excused map[cut]bool // in the present turn
 	skipped int          // turns in a row that had any
+	lapse   string       // why the present turn has none, for Unexcused
 }
 
 // NewSource returns a node's two parts as a member of a source.
@@ -97,8 +98,18 @@ func (a *Auditor) take(m *peer.Darkness) {
 // StartTurn uses up the nonce.
 func (a *Auditor) StartTurn() {
 	a.excused, a.fresh = a.fresh, nil
-	if a.Env.Now.Sub(a.drawn) > (leadTimeouts+1)*a.Env.Timeout() { // the node has been paused
-		a.excused = nil
+	switch {
+	case a.skipped == maxSkipped:
+		a.lapse = "turn: unexcused, after too many excused turns"
+	case a.excused == nil:
+		a.lapse = "turn: unexcused, cut reported but no nonce drawn"
+	case len(a.excused) == 0:
+		a.lapse = "turn: unexcused, nonce unanswered"
+	default:
+		a.lapse = "turn: unexcused, only other cuts certified"
+	}
+	if a.excused != nil && a.Env.Now.Sub(a.drawn) > (leadTimeouts+1)*a.Env.Timeout() { // the node has been paused
+		a.excused, a.lapse = nil, "turn: unexcused, nonce too old"
 	}
 	if a.skipped++; len(a.excused) == 0 {
 		a.skipped = 0
@@ -112,6 +123,17 @@ func (a *Auditor) Excused(to address.Address) bool {
 	}
 	_, excused := a.firstCut(to, func(c cut) bool { return a.excused[c] })
 	return excused
+}
+
+// Unexcused names the event of taking up mail for an address in the present turn. It says why there was no excuse.
+func (a *Auditor) Unexcused(to address.Address) string {
+	switch {
+	case a.Reported(to):
+		return a.lapse
+	case len(a.reported) > 0:
+		return "turn: unexcused, no reported cut is on its route"
+	}
+	return "turn: unexcused, no cut reported"
 }
 
 // Reported reports whether the leader has lately shown a cut before an address. The certificate may be old, so nothing
