@@ -78,6 +78,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: One part of the disk is nearly used up, and closing old streams does not free it. Raise `disk`.
+      - alert: LanternetFillingUp
+        expr: lanternet_full_in_seconds < 30 * 86400
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: At its present pace, unread mail fills this node within a month. Raise `disk`.
+      - alert: LanternetIdleMailboxesRefused
+        expr: lanternet_idle_mailboxes_refused == 1
+        labels: {severity: info}
+        annotations:
+          summary: The node refuses most mail for mailboxes that nobody has read lately. More `disk` gives them longer.
       - alert: LanternetNoRoom
         expr: lanternet_no_room == 1
         for: 5m

@@ -305,6 +305,14 @@ func writeRoom(w io.Writer, r *call.Room) {
 		return humanize.Bytes(uint64(max(a.Used, 0))) + " of " + humanize.Bytes(uint64(max(a.Limit, 0)))
 	}
 	fmt.Fprintf(w, "  room        inboxes %s, outboxes %s, waiting %s\n", use(r.Inboxes), use(r.Outboxes), use(r.Waiting))
+	unread := humanize.Bytes(uint64(max(r.Unread, 0)))
+	if !r.FullAt.IsZero() {
+		unread += ", which at this pace fills the inboxes by " + r.FullAt.Format(time.RFC3339)
+	}
+	if !r.IdleBefore.IsZero() {
+		unread += "; mailboxes not read since " + r.IdleBefore.Format(time.RFC3339) + " take little more"
+	}
+	fmt.Fprintf(w, "  unread      %s\n", unread)
 	if r.Remembers.IsZero() {
 		fmt.Fprintln(w, "  remembers   every stream")
 	} else {

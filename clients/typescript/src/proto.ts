@@ -32,7 +32,7 @@ export const Send = {
     delivered: [2, Attested],
     waiting: [3, { full: [1, "bool"], busy: [2, "bytes"] }],
     certified: [4, Attested],
-    refused: [15, { reason: [1, "uint"], signature: [2, "bytes"] }],
+    refused: [15, { reason: [1, "uint"], signature: [2, "bytes"], notRead: [4, "bool"] }],
   },
 } as const;
 

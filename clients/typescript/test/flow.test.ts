@@ -50,10 +50,10 @@ class Call {
     return this.refuse("REASON_OVERLOADED", 7n);
   }
 
-  refuse(name: string, reason: bigint): Promise<void> {
+  refuse(name: string, reason: bigint, more = {}): Promise<void> {
     const sum = this.fields.reduce((sum, field) => hash(concatBytes(hex.decode(sum), base64.decode(field))), zeros);
     const signed = members[Number(this.member.slice("member".length))]!.sign(digest(zeros, "refused", struct({ sum: Hash, reason: uint }), { sum, reason }));
-    return this.say({ refused: { reason: name, signature: base64.encode(hex.decode(signed)) } });
+    return this.say({ refused: { reason: name, signature: base64.encode(hex.decode(signed)), ...more } });
   }
 
   /** Ends the call with a reason that nobody has signed. */
@@ -67,6 +67,7 @@ function rig(t: TestContext) {
   const calls: Call[] = [];
   const dead = new Set<string>();
   const pinged: string[] = [];
+  const troubles: any[] = [];
   const key = { expired: false };
   mockFetch(t, async (url: string, { body, signal }: { body: Uint8Array; signal: AbortSignal }) => {
     signal.throwIfAborted();
@@ -78,7 +79,7 @@ function rig(t: TestContext) {
   const closer = new AbortController();
   t.after(() => closer.abort());
   const section: Section = Object.assign(Object.create(Section.prototype), {
-    around: { network: { id: zeros, lifetime: 6 * 3_600_000 }, store: memoryStore(), onTrouble() {}, closed: closer.signal },
+    around: { network: { id: zeros, lifetime: 6 * 3_600_000 }, store: memoryStore(), onTrouble: (error: unknown) => troubles.push(error), closed: closer.signal },
     verifier: { home: { id: zeros, generation: 0n, roster, birth: 0 }, stranded: () => key.expired, head: (to: string) => ({ prefix: to[0] }), known: () => ({ scope: "", heads: [], tips: [] }) },
     turn: 0,
     current: () => !key.expired,
@@ -95,6 +96,7 @@ function rig(t: TestContext) {
     /** The members that answer no pings. */
     dead,
     pinged,
+    troubles,
     key,
     outbox: () => new Outbox(section, window, identity, zeros, new Map()),
     /** The streams of the calls so far, by their place in the backlog. */
@@ -373,6 +375,16 @@ test("streams that their recipients refuse hold up no other, and go on trying", 
   const before = calls.length;
   await refuseAll(40);
   assert.equal(new Set(offered().slice(before)).size, 41);
+});
+
+test("a sender is told that nobody has read the mailbox lately", async (t) => {
+  const { calls, backlog, troubles, wait } = rig(t);
+  await backlog(2);
+  await calls[0]!.refuse("REASON_MAILBOX_FULL", 6n, { notRead: true });
+  await calls[1]!.refuse("REASON_MAILBOX_FULL", 6n);
+  await wait(100);
+  assert.deepEqual(troubles.map(({ reason, notRead }) => [reason, notRead]), [["mailbox full", true], ["mailbox full", false]]);
+  assert.match(troubles[0].message, /nobody has read it lately/);
 });
 
 function browserRig(t: TestContext): ReturnType<typeof rig> {

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/daemon/api/convert"
 	"github.com/lanternet/lanternet/internal/daemon/api/pb"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -26,6 +27,7 @@ func (s server) signRefusal(r *pb.SendRequest, err error, respond func(*pb.SendR
 	if refusal, ok := convert.RefusalOf(err); ok && s.secret != nil {
 		signature := s.sign(func(n *chain.Network) quorum.Hash { return convert.RefusalDigest(n, r, refusal.Reason) })
 		refused := &pb.Refusal{Reason: refusal.Reason, Signature: signature, Text: textOf(err)}
+		refused.NotRead = errors.Is(err, mail.ErrNotRead)
 		_ = respond(&pb.SendResponse{Stage: &pb.SendResponse_Refused{Refused: refused}}, false) // the call fails either way
 	}
 	return err

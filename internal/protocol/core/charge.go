@@ -29,6 +29,8 @@ const (
 	shortReads = 128
 	// dialWork is for dialling an applicant back, and ticketWork for checking or making the proofs of a ticket.
 	dialWork, ticketWork = 500 * time.Microsecond, time.Millisecond
+	// readWork is for noting when one mailbox was read.
+	readWork = 2 * time.Microsecond
 	// waitWork is for a message that must be kept, and that may set off the search for a key.
 	waitWork = time.Millisecond
 	// strangerFrame fits any page of proof. Only a long parcel is larger, and its outbox sends that again.
@@ -85,13 +87,15 @@ func (b *bill) add(m peer.Message, answered int, reading time.Duration, cause en
 	if b.work += cause.Wasted; cause.Useful {
 		b.useful += cause.Bytes
 	}
-	switch m.(type) {
+	switch m := m.(type) {
 	case *peer.Ask, *peer.CheckKey, *peer.AskHistory, *peer.Moved, *peer.Line:
 		b.work += questionWork + reading
 	case *peer.AskSeal, *peer.AskLogPage, *peer.AskLogged, *peer.Logged, *peer.AskRegister, *peer.Mirrored, *peer.AskRetained:
 		b.work += sealWork
-	case *peer.AskCosign, *peer.LogPage, *peer.AskClosedLogs:
+	case *peer.AskCosign, *peer.LogPage, *peer.AskClosedLogs, *peer.AskReads:
 		b.work += questionWork
+	case *peer.Reads:
+		b.work += time.Duration(len(m.Reads)) * readWork
 	}
 	if !b.stranger {
 		return

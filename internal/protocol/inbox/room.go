@@ -16,7 +16,7 @@ func (in *Inbox) Inquiry(m *peer.Inquiry) {
 	if _, err := m.Header.Check(in.Env.Net, m.Stream); err == nil && in.Serves(m.Stream.Recipient) == nil {
 		room := &peer.Room{Token: m.Token}
 		if in.Leaders.QuorumHasRoom() {
-			room.Bytes = in.Space.Room(&m.Stream)
+			room.Bytes, room.Idle = in.Space.Room(&m.Stream), in.Space.Claims.Idle(&m.Stream)
 		} else {
 			in.Leaders.RecheckRoom()
 		}

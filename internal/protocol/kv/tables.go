@@ -19,6 +19,7 @@ const (
 	Accounts = 'i' // an anchor's, of tickets, by IP address
 	Stamps   = 'l' // an anchor's logs of stamps
 	Register = 'e' // an anchor's record of each section's latest successor, and its votes on those of expired keys
+	Reads    = 'R' // when each mailbox was last read, by the start of its address
 	Self     = 'm' // the node's address, clock, votes and standing, by name
 )
 

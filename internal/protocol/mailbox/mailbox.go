@@ -67,6 +67,9 @@ func (mb *Mailbox) Touched(slot stream.Slot, before, after *stream.Entry) {
 var errRolledBack = fmt.Errorf(
 	"%w: a handover has rolled back mail that had no receipt, so read again", mail.ErrUnavailable)
 
+// Subscribed reports whether a call is a reader's that is being served.
+func (mb *Mailbox) Subscribed(id call.ID) bool { return mb.readers[id] != nil }
+
 // Hangup forgets a client's call.
 func (mb *Mailbox) Hangup(id call.ID) {
 	if r, ok := mb.readers[id]; ok {

@@ -18,7 +18,7 @@ import (
 var (
 	errNoStreams = fmt.Errorf("%w: this node's disk has no room for another stream of this sender's", mail.ErrOverloaded)
 	errDiskFull  = fmt.Errorf("%w: this node's disk is full", mail.ErrOverloaded)
-	errPartly    = fmt.Errorf("%w, but for the first of these messages", mail.ErrMailboxFull)
+	errPartly    = errors.New("but for the first of these messages")
 )
 
 // admission puts waiting sends in their outboxes. What is accepted is never dropped, so every limit is applied here,
@@ -137,7 +137,7 @@ func (ad *admission) takeOne(s *send, entry *stream.Entry) error {
 	}
 	// A run may be longer than its sender's whole share, and would then be refused for ever.
 	s.messages = s.messages[:len(s.messages)-len(fresh)+fit]
-	return cmp.Or(ad.calls.store(s), errPartly)
+	return cmp.Or(ad.calls.store(s), fmt.Errorf("%w, %w", ad.limits.outlook.Refusal(&entry.Stream), errPartly))
 }
 
 // postpone has a send that has overtaken the one before wait a little for that. It gives up

@@ -71,7 +71,7 @@ func (o *Outbox) Room(from quorum.PublicKey, m *peer.Room) {
 		return
 	}
 	o.attempts.forget(d, func(other *attempt) bool { return other == at })
-	o.limits.outlook.Answered(o.Env.Now, &d.stream, m.Bytes-o.Ledger.Get(mail.Outbox, d.stream).Bytes)
+	o.limits.outlook.Answered(o.Env.Now, &d.stream, m.Bytes-o.Ledger.Get(mail.Outbox, d.stream).Bytes, m.Idle)
 	for _, s := range slices.Clone(d.sends) {
 		if s.state == inquiring {
 			s.answered = o.Env.Now

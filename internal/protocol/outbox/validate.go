@@ -106,7 +106,7 @@ func (v *validator) room(s *send, entry *stream.Entry, fresh []mail.Message) err
 	case entry.Held()+len(fresh) > mail.Window || size > mail.WindowBytes:
 		return mail.ErrWindowFull
 	case v.limits.outlook.Fit(v.askedAt(s), fresh[:1]) == 0:
-		return mail.ErrMailboxFull
+		return v.limits.outlook.Refusal(&entry.Stream)
 	case !v.Book.Open(len(v.Atlas.Own().Roster), v.Atlas.Head(entry.Stream.Recipient).Prefix):
 		return fmt.Errorf("%w: too many messages await their receipts", mail.ErrOverloaded)
 	case entry.Empty() && !v.Space.MayOpen(entry.Stream.Sender):

@@ -34,6 +34,7 @@ func flowOf(s *mail.Stream) flow { return flow{pairOf(s), s.IsRule()} }
 
 type answer struct {
 	room int64
+	idle bool // the mailbox has lost its claim
 	at   time.Time
 }
 
@@ -64,8 +65,16 @@ func put[K comparable, V any](m map[K]V, key K, value V) {
 }
 
 // Answered takes the answer to an inquiry.
-func (o *Outlook) Answered(now time.Time, s *mail.Stream, room int64) {
-	put(o.pairs, flowOf(s), answer{room, now})
+func (o *Outlook) Answered(now time.Time, s *mail.Stream, room int64, idle bool) {
+	put(o.pairs, flowOf(s), answer{room, idle, now})
+}
+
+// Refusal returns the reason to give for a stream's mail that does not Fit.
+func (o *Outlook) Refusal(s *mail.Stream) error {
+	if o.pairs[flowOf(s)].idle {
+		return mail.ErrNotRead
+	}
+	return mail.ErrMailboxFull
 }
 
 // Crowded reports whether a section has said that it is.
@@ -98,6 +107,6 @@ func (o *Outlook) Fit(now time.Time, run []mail.Message) int {
 // Took counts some bytes against an answer.
 func (o *Outlook) Took(s *mail.Stream, bytes int) {
 	if a, ok := o.pairs[flowOf(s)]; ok {
-		o.pairs[flowOf(s)] = answer{a.room - int64(bytes), a.at}
+		o.pairs[flowOf(s)] = answer{a.room - int64(bytes), a.idle, a.at}
 	}
 }

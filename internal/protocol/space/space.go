@@ -4,6 +4,7 @@
 // (The mail that awaits a receipt is charged to the member that brought it: see package allowance.)
 // While there is room, anyone may use it. Once room is short, those who have no account get none, and those who have
 // one get equal shares of what is left. So identities, which are free, can take the spare room but not the rest.
+// Long before that, mailboxes that nobody has read lately lose their claim: see Claims.
 //
 // Each node keeps its accounts in memory, and makes them again from its ledger when it starts. Members
 // need not agree on them. Outlook is the other half: what a sender's section has heard of all this.
@@ -76,6 +77,7 @@ type Accounts struct {
 	DiskFull, DiskSpent bool
 	DiskSpare           int64 // how many more bytes make the disk full, or zero if that is not known
 	Shortages           Shortages
+	Claims              Claims
 
 	limits Limits
 	ledger *stream.Ledger
@@ -110,6 +112,7 @@ func Open(ledger *stream.Ledger, limits Limits) *Accounts {
 		heavy:   heavy{}, ruled: map[name]int64{},
 		mailboxes: map[name]mailbox{},
 		finished:  finished{{}, {}}, Shortages: Shortages{},
+		Claims: Claims{part: limits.Disk / parts},
 	}
 	var ruling, shared []*stream.Entry
 	ledger.Each(address.Prefix{}, func(_ stream.Slot, e *stream.Entry) bool {
@@ -151,6 +154,8 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 		return
 	}
 	a.inboxes += overhead + bodies
+	a.Claims.count(before, -1)
+	a.Claims.count(after, 1)
 	owner := nameOf(a, pairOf(&after.Stream))
 	old := a.pairs[owner]
 	now := account{old.unread + bodies, old.total + overhead + bodies, old.dropped, old.heads}
@@ -196,7 +201,7 @@ func (a *Accounts) Overrun(bytes int64) bool {
 func (a *Accounts) part() int64 { return a.limits.Disk / parts }
 
 // Crowded reports whether inboxes take mail only from those who have an account.
-func (a *Accounts) Crowded() bool { return a.DiskFull || a.inboxes >= crowdedAt*a.part() }
+func (a *Accounts) Crowded() bool { return a.DiskFull || a.inboxes >= a.Claims.open() }
 
 // Room returns how many more bytes a stream's sender may send to its recipient.
 func (a *Accounts) Room(s *mail.Stream) int64 {
@@ -227,11 +232,15 @@ func (a *Accounts) mayRule(s *mail.Stream) bool {
 func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 	owner := nameOf(a, pairOf(s))
 	own, known := a.pairs[owner]
+	idle := a.Claims.Idle(s)
+	known = known && !idle
 	// A recipient whose mailbox is being flooded must still be able to make rules.
 	known = known || a.rules.allows[owner] > 0 || s.IsRule() && a.ledger.Totals.Mailbox(s.Recipient) > 0
 	switch {
-	case !a.Crowded():
+	case !a.Crowded() && !idle:
 		return closedAt*a.part() - a.inboxes
+	case !a.Crowded() && a.Claims.takesFirstLetters() && !a.HasUnread(s.Recipient):
+		return largest
 	case !known || a.TurnsAway():
 		return 0
 	}

@@ -127,7 +127,7 @@ func TestOnlyAFreshAnswerHasMailRefused(t *testing.T) {
 	expect("at first", 3, false)
 	o.Note(section, from(1), true, false)
 	expect("after a receipt that says full", 3, true)
-	o.Answered(now, from(1), int64(delivery.SizeOf(run[:2])))
+	o.Answered(now, from(1), int64(delivery.SizeOf(run[:2])), false)
 	expect("after an answer", 2, false)
 	o.Took(from(1), stream.Size(&run[0]))
 	expect("after one message", 1, false)

@@ -5,7 +5,7 @@ import "github.com/lanternet/lanternet/internal/protocol/call"
 // Use returns how much of each part of the disk is taken, and what the node refuses because of that.
 func (a *Accounts) Use() call.Room {
 	room := call.Room{
-		Inboxes:  call.Allowance{Used: a.inboxes, Limit: crowdedAt * a.part()},
+		Inboxes:  call.Allowance{Used: a.inboxes, Limit: a.Claims.open()},
 		Outboxes: call.Allowance{Used: a.outboxes, Limit: outboxesCrowdedAt * a.part()},
 		Waiting:  call.Allowance{Used: a.waiting, Limit: a.limits.Waiting()},
 	}

@@ -47,6 +47,14 @@ func RefusalOf(err error) (Refusal, bool) {
 	return Refusal{}, false
 }
 
+// DecodeRefusal returns the error for a member's signed refusal of a Send.
+func DecodeRefusal(r *pb.Refusal) error {
+	if r.GetReason() == pb.Reason_REASON_MAILBOX_FULL && r.GetNotRead() {
+		return mail.ErrNotRead
+	}
+	return DecodeFailure(r.GetReason(), r.GetText(), errors.New("the member refused"))
+}
+
 // DecodeFailure returns the error with which a node ended a call. It wraps unknown if the reason is none of ours.
 // A stranger's text is kept only if it is short, and free of what a terminal would obey.
 func DecodeFailure(given pb.Reason, text string, unknown error) error {

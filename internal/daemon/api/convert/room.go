@@ -1,6 +1,8 @@
 package convert
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternet/lanternet/internal/daemon/api/pb"
@@ -9,21 +11,29 @@ import (
 
 func encodeRoom(r *call.Room) *pb.Room {
 	part := func(a call.Allowance) *pb.Allowance { return &pb.Allowance{Used: a.Used, Limit: a.Limit} }
-	room := &pb.Room{Inboxes: part(r.Inboxes), Outboxes: part(r.Outboxes), Waiting: part(r.Waiting), Refusal: r.Refusal}
-	if !r.Remembers.IsZero() {
-		room.RemembersSince = timestamppb.New(r.Remembers)
+	moment := func(t time.Time) *timestamppb.Timestamp {
+		if t.IsZero() {
+			return nil
+		}
+		return timestamppb.New(t)
 	}
-	return room
+	return &pb.Room{
+		Inboxes: part(r.Inboxes), Outboxes: part(r.Outboxes), Waiting: part(r.Waiting), Refusal: r.Refusal,
+		RemembersSince: moment(r.Remembers), Unread: r.Unread, FullAt: moment(r.FullAt), IdleBefore: moment(r.IdleBefore),
+	}
 }
 
 func decodeRoom(r *pb.Room) call.Room {
 	part := func(a *pb.Allowance) call.Allowance { return call.Allowance{Used: a.GetUsed(), Limit: a.GetLimit()} }
-	room := call.Room{
+	moment := func(t *timestamppb.Timestamp) time.Time {
+		if t == nil {
+			return time.Time{}
+		}
+		return t.AsTime()
+	}
+	return call.Room{
 		Inboxes: part(r.GetInboxes()), Outboxes: part(r.GetOutboxes()), Waiting: part(r.GetWaiting()),
-		Refusal: r.GetRefusal(),
+		Refusal: r.GetRefusal(), Remembers: moment(r.GetRemembersSince()),
+		Unread: r.GetUnread(), FullAt: moment(r.GetFullAt()), IdleBefore: moment(r.GetIdleBefore()),
 	}
-	if r.GetRemembersSince() != nil {
-		room.Remembers = r.GetRemembersSince().AsTime()
-	}
-	return room
 }
