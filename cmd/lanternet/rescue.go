@@ -128,13 +128,16 @@ func (r *rescueRun) run(ctx context.Context) (err error) {
 		r.instruct(ctx, taken, curable)
 		r.deliver(ctx, taken, curable)
 	}
+	var awaited []*rescueResult
 	for _, result := range results {
-		if err := r.print(result, result.write); err != nil {
+		if r.wait && result.draft != nil && result.Cause != survey.Untrusted {
+			awaited = append(awaited, result)
+		} else if err := r.print(result, result.write); err != nil {
 			return err
 		}
 	}
-	if r.wait && slices.ContainsFunc(curable, func(result *rescueResult) bool { return result.Cause != survey.Untrusted }) {
-		return r.stand(ctx, nodes, taken, curable)
+	if len(awaited) > 0 {
+		return r.stand(ctx, nodes, taken, awaited)
 	}
 	return cmp.Or(r.verdict(results), r.checkAnchors(taken))
 }
@@ -195,6 +198,9 @@ func (r *rescueRun) sign(results []*rescueResult) error {
 		if r.surveyed.Before(earlier[key].Until(r.network)) {
 			drafts = append(drafts, earlier[key])
 		}
+	}
+	if r.wait {
+		r.progress("With --wait, a key that expires meanwhile will have a successor confirmed without a further question.")
 	}
 	const question = "Sign only if you know that the absent members have stopped, and are not just cut off. Sign?"
 	if err := r.agree(r.yes, question); err != nil {
@@ -296,7 +302,7 @@ func (r *rescueRun) verdict(results []*rescueResult) error {
 		return nil
 	case slices.ContainsFunc(left, gathers):
 		return fail(exitUnhealthy, errors.New("more anchors must sign"),
-			"take %s to another anchor's machine, and run this command there", r.file)
+			"take %s to another anchor's machine, and run this command there; or have each operator run it with --wait", r.file)
 	case len(unaware) > 0:
 		return fail(exitUnhealthy, fmt.Errorf("%s stopped", count(len(left), "section")),
 			"run `lanternet rescue` at the anchors that are behind: %s", strings.Join(slices.Compact(unaware), ", "))

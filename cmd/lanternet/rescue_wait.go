@@ -18,10 +18,8 @@ func (r *rescueRun) stand(ctx context.Context, nodes survey.Remote, taken *surve
 	standing := survey.NewStanding(r.network, secrets, r.surveyed)
 	var findings []*survey.Finding
 	for _, result := range signed {
-		if result.Cause != survey.Untrusted {
-			standing.Agree(result.finding, r.surveyed, result.draft)
-			findings = append(findings, result.finding)
-		}
+		standing.Agree(result.finding, r.surveyed, result.draft)
+		findings = append(findings, result.finding)
 	}
 	r.progress("Leave this running. It ends when the sections have gone on, or at %s.",
 		standing.Until().Format(time.RFC3339))
