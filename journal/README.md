@@ -84,6 +84,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Sections that are restored](restored-sections.md)
 - [Floods push back, and pass](floods.md)
 - [How long unread mail is kept](retention.md)
+- [Room follows readers](room-follows-readers.md)
 - [Several devices on one identity](devices.md)
 - [What each device has read, and when it may say so](device-cursors.md)
 - [Revoking a device](revoking-devices.md), a design

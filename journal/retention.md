@@ -25,4 +25,4 @@ The cure would be to drop an expired stream's bodies and keep its head. That nee
 
 ## The price
 
-A section that is full of mail which nobody reads [refuses new mail](bugs/DX4.md) until its operators give it more disk.
+A section that is full of mail which nobody reads [refuses new mail](bugs/DX4.md) until its operators give it more disk. [Refusing mail for idle mailboxes](room-follows-readers.md) puts that off for years.

@@ -10,13 +10,15 @@ State: open.
 
 **Fix.** Only in part. Once the sender's section has heard that room is short, it refuses before acceptance. The last two fifths of the inboxes' room are for senders that a recipient knows or allows, and a full section still serves readers, sends its own mail and hands over.
 
-**Known issue.** With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room.
+Without an attacker, [mailboxes that nobody reads lose their room first](../room-follows-readers.md), so abandoned mail takes years and not months.
+
+**Known issue.** With 3 GiB of mail that nobody acknowledges, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room.
 
 **Test.** `TestMailThatNobodyReadsDoesNotStopOtherMail`, which is expected to fail, as is the friend's letter in `TestAHostileMemberCannotFillAnotherSectionsDisks`. `TestAFullSectionHandsOverAndTakesAcknowledgements` is its control.
 
 **Tries that failed.** Expiry made a flood pass, but [dropped mail that had a receipt](RW2.md). Shares for accepted mail kept known senders' room from a hostile member, but [held back what was promised](RW3.md). A fix is impossible without a price for storage.
 
-These were argued since, and none was built.
+These were argued since, and none stops a stranger.
 
 | Idea | Why it fails |
 |---|---|

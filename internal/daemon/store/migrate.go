@@ -28,7 +28,7 @@ var migrations = map[int]migration{
 	5: func(kv.Store) {},
 	// Format 7 adds the devices' cursors to inboxes, which space.Open makes from the parts.
 	6: func(kv.Store) {},
-	// Format 8 also adds lifts to boxes.
+	// Format 8 also adds lifts to boxes, and a record of reads, which starts empty.
 	7: stream.RebuildPasts,
 }
 
