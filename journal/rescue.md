@@ -102,4 +102,4 @@ On 26 real processes in two sections, following the manual, no section was stopp
 The reviewer ran 54 processes in two sections, with four anchors, 30 letters a second, `--lifetime 4m` and `--skew 15s`. Twelve of 30 were killed, and three operators signed while the key was live. Mail resumed within 50 s of the time that the command had named, and the sections merged.
 Then all were off beyond the key's life, and eight stayed away. The backlog was through 35 s after the order. All 54 had seats in the end, and 41,960 letters were read once and in order. But [no command reported the refounding](bugs/RS4.md).
 
-Nothing was run with thousands of sections.
+Nothing was run with thousands of sections. [256 were.](standing-word.md#runs)

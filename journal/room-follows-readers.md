@@ -42,6 +42,8 @@ Until unread mail takes 128 MiB, nothing is noted or sent. After that a read cos
 
 The run that is not packed costs the square of its handovers: 360 days took seven minutes, and 1,825 were not run. Once "lately" is a day, only stops add unread mail, and the packed run has all 40 of them.
 
+On ten real processes with keys of 30 s, the record outlasted a restart of the whole section. `send` and the gateway were refused for two idle mailboxes, and went on once those were read. That run found that the Go client dropped the reason.
+
 ## What it costs
 
 - **It does not hold for ever.** Each reader that stops leaves a day's mail. At these rates the room lasts between six and seven years, and then [the disk must grow](bugs/DX4.md). A shorter day would refuse people who read daily.

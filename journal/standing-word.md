@@ -46,3 +46,16 @@ A person's survey is deceived in the same way, but the person may know better. W
 ## Runs
 
 `TestOneRescueByEachOperatorIsEnough` has operators up to nine hours apart, members that restart, and one that returns. `TestScripts/rescue-wait` and `checkpoint-wait` run real processes.
+
+From the manual, on twelve real processes with keys of 80 s: a section restarted beside two dead members, two operators signed before its key expired, and the third after. Each ran the command once, and all ended within 6 s of the third.
+
+`-stopped-depth` switches a simulated network of sections of four off for a night. An eighth of them lose their quorum, and three operators come an hour apart, as scaled to keys of ten minutes. These are single runs, and the commands survey every 17 s.
+
+| Sections | From the last operator until no section was stopped | The run, on one core |
+|---|---|---|
+| 8 | 17 s | 8 s |
+| 64 | 34 s | 45 s |
+| 256 | 50 s | 17 minutes, on a shared core |
+| 2,048 | **Not measured.** It was stopped after five minutes, before the outage. | Many hours, by extrapolation |
+
+With 256, four fifths of the run went to those 50 s. In the one stack that was sampled, a section was renewing its table of all the others. That work grows with the square of the sections, as in [CO4](bugs/CO4.md), and these runs put no price on CPU or on calls to the anchors.

@@ -146,8 +146,13 @@ func TestRoomFollowsReaders(t *testing.T) {
 		gone, reader, newcomer := w.mailbox(), w.mailbox(), w.mailbox()
 		w.abandon(gone, reader)
 		w.demand("before its first read", newcomer, reader)
+		patient := w.stranger().Open(newcomer)
+		patient.Send(1, 100)
+		w.Await("the refusal", Deadline, func() bool { return errors.Is(patient.core.Refusal(), mail.ErrNotRead) })
+		newcomer.incoming = nil
 		w.read(newcomer)
-		w.Run(3 * time.Second)
+		newcomer.incoming = []*Stream{patient}
+		w.Await("the receipt", Deadline, func() bool { return patient.Pending() == 0 })
 		w.demand("after its first read", gone, reader, newcomer)
 		w.read(gone)
 		w.Run(3 * time.Second)

@@ -637,6 +637,8 @@ func (k *courier) leave(r *route, err error) {
 	reason := reasons[i]
 	switch k.pass(r.member, reason); {
 	case errors.Is(reason, errWaited) || errors.Is(reason, mail.ErrPending) || k.agreed(reason) < k.m.section.witnesses():
+	case errors.Is(err, mail.ErrNotRead): // One member's word says why the mailbox is full.
+		k.refuse(mail.ErrNotRead)
 	case i < len(temporary):
 		k.refuse(reason)
 	case errors.Is(reason, mail.ErrConflict):
