@@ -200,7 +200,7 @@ func (r *rescueRun) sign(results []*rescueResult) error {
 		}
 	}
 	if r.wait {
-		r.progress("With --wait, a key that expires meanwhile will have a successor confirmed without a further question.")
+		r.progress("With --wait, if a key expires meanwhile, this also has the anchors confirm its successor.")
 	}
 	const question = "Sign only if you know that the absent members have stopped, and are not just cut off. Sign?"
 	if err := r.agree(r.yes, question); err != nil {
@@ -302,7 +302,7 @@ func (r *rescueRun) verdict(results []*rescueResult) error {
 		return nil
 	case slices.ContainsFunc(left, gathers):
 		return fail(exitUnhealthy, errors.New("more anchors must sign"),
-			"take %s to another anchor's machine, and run this command there; or have each operator run it with --wait", r.file)
+			"take %s to another anchor's machine, and run this command there, or have all use --wait", r.file)
 	case len(unaware) > 0:
 		return fail(exitUnhealthy, fmt.Errorf("%s stopped", count(len(left), "section")),
 			"run `lanternet rescue` at the anchors that are behind: %s", strings.Join(slices.Compact(unaware), ", "))

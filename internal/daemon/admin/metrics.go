@@ -90,7 +90,7 @@ func (out sink) room(r *call.Room) {
 	}
 	out.gauge("unread_bytes", "The part of the inboxes that only readers can free.", float64(r.Unread))
 	out.gauge("full_in_seconds", "How soon unread mail fills the inboxes, at its pace of the last day or two.", full)
-	out.flag("idle_mailboxes_refused", "1 while mailboxes that nobody has read lately have less room.", !r.IdleBefore.IsZero())
+	out.flag("idle_mailboxes_refused", "1 while mailboxes that nobody reads have less room.", !r.IdleBefore.IsZero())
 	out.flag("no_room", "1 while the node or its section refuses some mail for lack of room.", r.Refusal != "")
 }
 

@@ -187,7 +187,7 @@ func TestRoomFollowsReaders(t *testing.T) {
 		}
 		w.Await("a split", w.day, func() bool { return w.Section(gone.Address).Prefix.Len() == 2 })
 		w.Run(6 * w.hour)
-		w.write(w.stranger(), reader, 100) //nolint:errcheck // Its receipt tells the source of the new section's room.
+		w.must(w.write(w.stranger(), reader, 100) == nil, "a letter is refused") // Its receipt tells of the room.
 		w.demand("after a split", gone, reader)
 	})
 }
