@@ -142,8 +142,11 @@ func statusArrivesWhole(t *testing.T, connect func(scripted) Remote) {
 		AwaitedAnchors: b.Network.Latest().Contacts(),
 		Moves:          chain.Moves{{Listed: b.Census(key).Members[1], Endpoint: "moved:1", Number: 1}},
 		Admission:      call.Admission{Expires: b.Now.UTC(), Awaits: call.AwaitsTime, Wait: time.Hour, Anchors: 4, Needed: 3},
-		Room:           call.Room{Outboxes: call.Allowance{Used: 1, Limit: 2}, Refusal: "no room"},
-		Leader:         key.Roster[1], Down: 2, Held: 3, OldestHeld: time.Second, Bytes: 99, Boxes: 4, Lag: time.Millisecond, Counters: call.Counters{Accepted: 1, Rejected: 2},
+		Room: call.Room{
+			Outboxes: call.Allowance{Used: 1, Limit: 2}, Refusal: "no room",
+			Unread: 5, FullAt: b.Now.Add(time.Hour), IdleBefore: b.Now,
+		},
+		Leader: key.Roster[1], Down: 2, Held: 3, OldestHeld: time.Second, Bytes: 99, Boxes: 4, Lag: time.Millisecond, Counters: call.Counters{Accepted: 1, Rejected: 2},
 	}
 	for field, value := range reflect.ValueOf(want).Fields() {
 		if value.IsZero() {
