@@ -20,6 +20,8 @@ All but the last were rejected by argument.
 
 [One member's word](floods.md) already decides whether there is room, and voters do not check it. So members that saw different reads still sign the same rounds. A false "idle" costs a retry at another member, and a false "read" costs some room.
 
+A member cannot hide its own readers: each audits the others, or needs their statements, and they note that too.
+
 A record says from when it is whole. Whatever would leave a hole starts it afresh, and until it is long enough no mailbox is idle: a merge, an upgrade, or over 262,144 readers. A newcomer takes the length of the records that over a third have given it.
 Until unread mail takes 128 MiB, nothing is noted or sent. After that a read costs one lookup, and every three hours one write and twelve bytes to each member.
 

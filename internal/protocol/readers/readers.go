@@ -65,7 +65,7 @@ func New(member *delivery.Member) *Readers {
 // Read notes that a mailbox's owner reads it here.
 func (r *Readers) Read(recipient address.Address) {
 	reader := space.ReaderOf(recipient)
-	if !r.record.kept() || r.record.ReadWithin(reader, space.ReadsEvery-1) {
+	if !r.record.kept() || !reader.Within(r.record.prefix) || r.record.ReadWithin(reader, space.ReadsEvery-1) {
 		return
 	}
 	read := peer.Read{Reader: uint64(reader), At: r.record.now()}
