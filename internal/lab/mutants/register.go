@@ -21,8 +21,8 @@ func registers() []mutant {
 		"return free && statement.Parent", "return (free || true) && statement.Parent",
 		anchors("TestLeakedSecretsReviveNoKey"), "signed rivals",
 	}, {
-		"register: an anchor serves a key that a later one has overtaken", keeper + "judge.go",
-		" || j.book.later(key) != nil", "",
+		"register: an anchor serves a key that a later one has overtaken", keeper + "book.go",
+		"r.Parent.Generation >= key.Generation && ", "false && ",
 		anchors("TestLeakedSecretsReviveNoKey"), "signed rivals",
 	}, {
 		"register: an anchor copies nothing after a start", keeper + "copier.go",

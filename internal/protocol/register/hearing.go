@@ -169,7 +169,8 @@ func (h *hearing) valid(_ time.Time, value []byte) bool {
 	return h.sound(h.key.Ref, claim)
 }
 
-// drive takes the agreement a step on. It closes a hearing in which nobody has spoken for long.
+// drive takes the agreement a step on. It closes a hearing in which nobody has spoken for long. A decision does not
+// close it: a late ballot would reopen it, and its greeting would reopen the others' for ever.
 func (h *hearing) drive() {
 	e, a := h.env, h.agreement
 	idleAt := h.asked.Add(2 * entry.Patience(e.Net))
@@ -189,13 +190,8 @@ func (h *hearing) drive() {
 			e.Promise(h.anchors.Anchors[seat].Contact, &peer.RegisterBallot{Key: h.key.Ref, Message: *send.Message})
 		}
 	}
-	value, decided := a.Decision()
-	if decided {
+	if value, decided := a.Decision(); decided {
 		h.decide(value)
-	}
-	if decided && out.WakeAt.IsZero() {
-		h.close() // All the others have decided too.
-		return
 	}
 	wakeAt := idleAt
 	for _, at := range []time.Time{out.WakeAt, h.opened.Add(inquiry), h.stall.dueAt()} {

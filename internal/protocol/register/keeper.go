@@ -221,7 +221,7 @@ func (k *Keeper) Ballot(from quorum.PublicKey, m *peer.RegisterBallot) {
 	switch r := k.book.of(m.Key); {
 	case r != nil && r.certificate != nil:
 		k.showEntry(from, r)
-	case r == nil && k.overtaken(m.Key):
+	case r == nil && k.overtaken(m.Key), k.book.later(m.Key) != nil:
 		k.showEntry(from, k.book.later(m.Key))
 	case genuine && k.registrar(key.Key) != nil && k.expired(key):
 		k.hearing(key).ballot(from, &m.Message)

@@ -19,7 +19,7 @@ import (
 
 // More runs meet rarer orders of events, a gain that has no figure. It is off because they take minutes. Turn it on
 // after a change to hearings. See journal/register.md.
-var long = flag.Bool("long", false, "try 300 runs with a hostile anchor")
+var long = flag.Bool("long", false, "try 3,000 runs with a hostile anchor")
 
 const everyAnchor = quorum.Seats(0b1111)
 
@@ -286,9 +286,9 @@ func TestAnAbsorptionNeedsTheSiblingsOwnYield(t *testing.T) {
 // just as the key expires, while frames are lost and honest anchors restart.
 func TestNoKeyGetsTwoEntries(t *testing.T) {
 	const liar = 3
-	runs := 8
+	runs := 40
 	if *long {
-		runs = 300
+		runs = 3000
 	}
 	entered := 0
 	for seed := range uint64(runs) {
@@ -370,5 +370,25 @@ func BenchmarkAllSections(b *testing.B) {
 				b.ReportMetric(busiest.busy.Seconds(), "s/anchor")
 			}
 		})
+	}
+}
+
+// Frames are lost and reordered, and the members are gone before they can make the entry.
+func TestTheAnchorsFallSilentAfterAHearing(t *testing.T) {
+	for seed := range uint64(8) {
+		a, s := known(t)
+		a.expire()
+		a.random = rand.New(rand.NewPCG(seed, 0))
+		frames := 0
+		a.passes = func(_, _ *anchor) bool {
+			frames++
+			return a.random.IntN(4) > 0
+		}
+		s.file(s.renewal(1))
+		a.run(2*time.Minute, 100*time.Millisecond)
+		frames = 0
+		if a.run(time.Minute, 100*time.Millisecond); frames > 0 || len(a.signers(s)) != 1 {
+			t.Errorf("seed %d: they have signed %v, and sent each other %d more frames", seed, a.signers(s), frames)
+		}
 	}
 }
