@@ -113,3 +113,10 @@ Beyond 256 machines this network delays the first packet between two that have b
 ## What else takes the cores
 
 **Question.** A fifth of every machine goes to neither the nodes nor the hypervisor. That is 0.7 ms for a frame, or 2 ms for a sync, and the runs so far cannot tell the two apart. Twelve machines with accounts for each process can, with the stores on each of their two file systems by turns.
+
+**Answer.** It is the frames. In 30 s of the quiet load, the tunnel's two processes took 15% of a machine, and interrupts 4%. The kernel's workers took 5.3% with the stores on a file system inside a file, as in all runs so far, and 3.8% on the machine's own disk. Later runs use that disk, and still sync.
+Of the packets that four machines sent, 44% were bare acknowledgements, and a tenth opened or closed a connection. The lab delays a frame before it is written, so an answer seldom comes in time to carry the acknowledgement.
+
+## The stale crowd, with statements for idle readers
+
+**Question.** Idle readers no longer audit, which saved a third of the CPU at a ninth of the size. Does the full crowd now leave 32 cores some room, and what is its p99?
