@@ -19,7 +19,7 @@ func registers() []mutant {
 	}, {
 		"register: an anchor votes against the statement that it holds", keeper + "judge.go",
 		"return free && statement.Parent", "return (free || true) && statement.Parent",
-		anchors("TestLeakedSecretsReviveNoKey"), "signed rivals",
+		anchors("TestAnAnchorVotesForNoRival"), "the anchors have signed",
 	}, {
 		"register: an anchor serves a key that a later one has overtaken", keeper + "book.go",
 		"r.Parent.Generation >= key.Generation && ", "false && ",

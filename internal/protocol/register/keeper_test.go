@@ -167,6 +167,19 @@ func TestLeakedSecretsReviveNoKey(t *testing.T) {
 	}
 }
 
+// One anchor has missed a statement that the others hold, and is shown a rival. For one of them that is its turn to lead.
+func TestAnAnchorVotesForNoRivalOfWhatItHolds(t *testing.T) {
+	for missed := range 4 {
+		a, s := known(t)
+		real := s.renewal(1)
+		s.file(real, slices.Delete(slices.Clone(a.all), missed, missed+1)...)
+		a.expire()
+		s.file(s.renewal(2), a.all[missed])
+		a.settle()
+		s.demand(real, everyAnchor)
+	}
+}
+
 func TestAnExpiredKey(t *testing.T) {
 	t.Run("GetsTheSuccessorThatOneAnchorHolds", func(t *testing.T) {
 		a, s := known(t)
