@@ -23,8 +23,8 @@ type Hardware struct {
 	Sync Milliseconds `json:"sync_ms,omitempty"`
 	// Spread is the standard deviation of the logarithm of the machines' speeds. Only the simulator has it.
 	Spread float64 `json:"spread,omitempty"`
-	// Withheld is the share of the cores' time that the hypervisor and other programs take. Only the simulator has it.
-	Withheld float64 `json:"withheld,omitempty"`
+	// Slowdown, if set, is how many times longer than its price all work takes, but for packets. Only the simulator has it.
+	Slowdown float64 `json:"slowdown,omitempty"`
 	// Strangers, if set, is how many connections a node keeps to distant nodes.
 	// With few, a small network makes handshakes as often as a large one.
 	Strangers int `json:"strangers,omitempty"`
@@ -47,7 +47,7 @@ var profiles = map[string]Hardware{
 	// The second core of such a machine went to its tunnels and its hypervisor.
 	"vm2": {Cores: 1, Packet: 20, Jitter: 2, Loss: 0.004, Sync: 1},
 	// Such a machine in full, as 260 of them measured: see journal/the-climb.md.
-	"tunnelled": {Cores: 2, Packet: 300, Jitter: 2, Loss: 0.004, Sync: 1, Spread: 0.2, Withheld: 0.08},
+	"tunnelled": {Cores: 2, Packet: 300, Jitter: 2, Loss: 0.0004, Sync: 1, Spread: 0.22, Slowdown: 3},
 	"vm1":       {Cores: 1, Packet: 350, Jitter: 2, Loss: 0.004, Sync: 1, Spread: 0.27},
 }
 
@@ -79,9 +79,9 @@ func (h *Hardware) Delay(random *rand.Rand, roundTrip time.Duration) time.Durati
 	return delay
 }
 
-// Speed returns that of one of some machines, against a whole core's. They take the normal quantiles, fastest first.
+// Speed returns that of one of some machines, against the median's. They take the normal quantiles, fastest first.
 func (h *Hardware) Speed(machine, machines int) float64 {
-	return (1 - h.Withheld) * math.Exp(h.Spread*math.Sqrt2*math.Erfinv(1-float64(2*machine+1)/float64(machines)))
+	return math.Exp(h.Spread * math.Sqrt2 * math.Erfinv(1-float64(2*machine+1)/float64(machines)))
 }
 
 // SyncDelay draws how much longer a sync takes.
@@ -107,7 +107,7 @@ func (w *Workload) checkHardware(p *problems) {
 	h := &w.Hardware
 	p.require(min(h.Cores, h.Strangers) >= 0 && h.Packet >= 0 && min(h.Jitter, h.Sync) >= 0, "hardware: a figure is negative")
 	p.require(h.Spread >= 0 && h.Spread <= 1, "hardware: spread must be from 0 to 1")
-	p.require(h.Withheld >= 0 && h.Withheld < 1, "hardware: withheld must be at least 0, and under 1")
+	p.require(h.Slowdown >= 0, "hardware: slowdown is negative")
 	p.require(h.Loss >= 0 && h.Loss <= mostLoss, "hardware: loss must be from 0 to %v", mostLoss)
 	p.require(h.Cores == 0 || w.Machines > 0, "hardware: cores need a number of machines, which `lanternet-lab scale` sets")
 }
