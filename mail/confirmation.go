@@ -18,20 +18,36 @@ type Confirmation struct {
 	Recipient quorum.PublicKey
 	Time      time.Time // on the recipient's clock
 	Signature quorum.Signature
+	Grant     Grant `json:",omitzero"` // if one of the recipient's devices has signed
+}
+
+func (f *Confirmation) signer() quorum.PublicKey {
+	if f.Grant.IsZero() {
+		return f.Recipient
+	}
+	return f.Grant.Terms().Device
 }
 
 // Code implements the canonical encoding.
 func (f *Confirmation) Code(c *wire.Coder) {
 	f.Letter.Code(c)
-	f.Recipient.Code(c)
+	signer := f.signer()
+	if CodeSigner(c, &signer, &f.Grant); c.Reading() {
+		f.Recipient = f.Grant.For(signer)
+	}
 	c.Time(&f.Time)
 	f.Signature.Code(c)
 }
 
 // NewConfirmation signs a confirmation.
 func NewConfirmation(n *chain.Network, recipient *quorum.Secret, letter quorum.Hash, now time.Time) *Confirmation {
-	f := &Confirmation{Letter: letter, Recipient: recipient.Public(), Time: chain.Millis(now)}
-	f.Signature = n.Sign(recipient, f.digest(n))
+	return Grant{}.Confirm(n, recipient, letter, now)
+}
+
+// Confirm signs a confirmation with the key that g covers.
+func (g Grant) Confirm(n *chain.Network, signer *quorum.Secret, letter quorum.Hash, now time.Time) *Confirmation {
+	f := &Confirmation{Letter: letter, Recipient: g.For(signer.Public()), Time: chain.Millis(now), Grant: g}
+	f.Signature = n.Sign(signer, f.digest(n))
 	return f
 }
 
@@ -41,7 +57,7 @@ func (f *Confirmation) digest(n *chain.Network) quorum.Hash {
 
 // Check verifies the signature.
 func (f *Confirmation) Check(n *chain.Network) error {
-	if !n.Signed(f.Recipient, f.digest(n), f.Signature) {
+	if f.Grant.For(f.signer()) != f.Recipient || !f.Grant.Signed(n, f.signer(), f.digest(n), f.Signature) {
 		return ErrSignature
 	}
 	return nil

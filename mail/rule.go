@@ -35,5 +35,5 @@ const RuleNonce = "rule"
 
 // IsRule reports whether s is for a rule, and not for mail.
 func (s *Stream) IsRule() bool {
-	return string(s.Nonce[:len(RuleNonce)]) == RuleNonce && AddressOf(s.Sender) == s.Recipient
+	return string(s.Nonce[:len(RuleNonce)]) == RuleNonce && !s.Unlocks && s.Owner(Outbox) == s.Recipient
 }

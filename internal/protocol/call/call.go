@@ -105,7 +105,7 @@ func CursorAt(stream mail.Stream, number uint64) Cursor {
 
 // Code implements the canonical encoding.
 func (m *Cursor) Code(c *wire.Coder) {
-	m.Stream.Sender.Code(c)
+	m.Stream.CodeSender(c)
 	m.Stream.CodeNonce(c)
 	c.Uint(&m.Number)
 }
@@ -116,7 +116,16 @@ func (m Cursor) Compare(other Cursor) int {
 	return cmp.Or(
 		bytes.Compare(a.Sender[:], b.Sender[:]), bytes.Compare(a.Nonce[:], b.Nonce[:]),
 		cmp.Compare(a.Base.Number, b.Base.Number), bytes.Compare(a.Base.Hash[:], b.Base.Hash[:]),
+		compareSigners(a, b),
 	)
+}
+
+// compareSigners tells apart the streams in which one key signs under several grants.
+func compareSigners(a, b *mail.Stream) int {
+	if a.Sender != b.Sender || a.Grant == b.Grant && a.Unlocks == b.Unlocks {
+		return 0
+	}
+	return bytes.Compare(wire.Encode(new(*a)), wire.Encode(new(*b)))
 }
 
 // More says that the last Mail of the same call has been taken.

@@ -626,7 +626,7 @@ func (k *courier) leave(r *route, err error) {
 		k.m.sender.release(k)
 	}
 	temporary := []error{errWaited, mail.ErrPending, mail.ErrMailboxFull, mail.ErrOverloaded, mail.ErrWindowFull}
-	reasons := append(temporary, mail.ErrConflict, mail.ErrSignature, mail.ErrTooLarge)
+	reasons := append(temporary, mail.ErrConflict, mail.ErrSignature, mail.ErrTooLarge, mail.ErrRemoved)
 	i := slices.IndexFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
 	if i < 0 {
 		// It has had its turn too. Otherwise, once all the living had refused, only the dead would be asked.

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,10 +39,22 @@ func (mb *Mailbox) Acknowledge(id call.ID, request call.Acknowledge) {
 		err = mb.TakeAcks(host, request.Acks)
 	}
 	// The client may have read from a member that had the mail sooner.
-	again := func() { mb.finish(id, mb.TakeAcks(host, request.Acks)) }
-	if !errors.Is(err, errNotHeld) || mb.delay(len(request.Acks)*call.AckBytes, again, func() { mb.finish(id, err) }) == nil {
-		mb.finish(id, err)
+	conclude := func(err error) {
+		if err != nil && !errors.Is(err, errNotHeld) {
+			mb.finish(id, err)
+			return
+		}
+		mb.dropper.pursue(host, request.Acks, func(failure error) { mb.finish(id, cmp.Or(failure, err)) })
 	}
+	again := func() { conclude(mb.TakeAcks(host, request.Acks)) }
+	if !errors.Is(err, errNotHeld) || mb.delay(len(request.Acks)*call.AckBytes, again, func() { mb.finish(id, err) }) == nil {
+		conclude(err)
+	}
+}
+
+// PursueDrops asks for the drops that the acknowledgements of a client's question allow.
+func (mb *Mailbox) PursueDrops(host quota.Host, acks []mail.Ack) {
+	mb.dropper.pursue(host, acks, func(error) {}) // the client asks until it has its answer
 }
 
 func (mb *Mailbox) finish(id call.ID, err error) {
@@ -74,13 +87,16 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 		ack := &acks[i]
 		e := mb.Ledger.Get(mail.Inbox, ack.Stream)
 		switch {
+		case mb.Space.Removed(ack.Grant):
+			return mail.ErrRemoved
 		case known(e, ack):
 		case mb.CheckDevice(ack.Stream.Recipient, ack.Device) != nil:
 			return mail.ErrDevices
 		case !mb.Ledger.Holds(e, ack.Position):
 			err = errNotHeld
-		case !mb.Ledger.Acknowledge(ack):
+		case !mb.take(ack):
 			return mail.ErrSignature
+		case ack.Discards():
 		default:
 			mb.Env.Mention(mb.Atlas.Own().Members, releaseOf(ack))
 			if all := mb.Ledger.Get(mail.Inbox, ack.Stream).Ack; !ack.Complete() && all != nil && (e.Ack == nil || !all.Equal(e.Ack)) {
@@ -91,6 +107,14 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 		mb.Space.MoveCursors(ack.Stream) // even a known part may have come before its list
 	}
 	return err
+}
+
+// take takes an acknowledgement of a position that its inbox holds, and reports whether the signatures were good.
+func (mb *Mailbox) take(ack *mail.Ack) bool {
+	if ack.Grant.IsZero() {
+		return mb.Ledger.Acknowledge(ack)
+	}
+	return mb.takeKeyed(ack)
 }
 
 // CheckDevice refuses a client's device that goes by another list than this member holds.
@@ -108,6 +132,9 @@ func releaseOf(ack *mail.Ack) *peer.Release {
 
 // known reports whether an inbox has had an acknowledgement that goes as far.
 func known(e *stream.Entry, ack *mail.Ack) bool {
+	if ack.Passes() {
+		return ack.Position.Number <= e.Passed(mail.PlaceOf(ack.Recipient))
+	}
 	if ack.Complete() {
 		return ack.Position.Number <= e.Released.Number
 	}
@@ -123,7 +150,8 @@ func (mb *Mailbox) Acknowledged(from quorum.PublicKey, m *peer.Release) {
 		return
 	}
 	ack := new(*m.Ack) // apart from its frame
-	if mb.tryAck(ack) {
+	certificate := m.Certificate
+	if mb.tryAck(ack, certificate) {
 		return
 	}
 	timer := new(env.Timer)
@@ -134,21 +162,24 @@ func (mb *Mailbox) Acknowledged(from quorum.PublicKey, m *peer.Release) {
 	}
 	mb.Env.Set(timer, 2*earlyFor, func() {
 		mb.earlyAcks.Release(hold)
-		if mb.Atlas.Own().Prefix.Contains(ack.Stream.Recipient) && !mb.tryAck(ack) {
+		if mb.Atlas.Own().Prefix.Contains(ack.Stream.Recipient) && !mb.tryAck(ack, certificate) {
 			mb.Repair.Nudge()
 		}
 	})
 }
 
 // tryAck acts on a member's acknowledgement, unless the inbox has not come so far.
-func (mb *Mailbox) tryAck(ack *mail.Ack) (settled bool) {
+func (mb *Mailbox) tryAck(ack *mail.Ack, certificate *mail.Attestation) (settled bool) {
 	e := mb.Ledger.Get(mail.Inbox, ack.Stream)
 	switch {
 	case ack.Position.Number > e.Head.Number:
 		return false
-	case known(e, ack):
-	case mb.Space.CheckDevice(ack.Stream.Recipient, ack.Device) != nil: // it may be from before the list changed
-	case !mb.Ledger.Holds(e, ack.Position) || !mb.Ledger.Acknowledge(ack):
+	case known(e, ack), mb.Space.Removed(ack.Grant):
+	case ack.Dropped:
+		evidence := stream.Evidence{Ack: ack, Certificate: certificate}
+		mb.dropper.take(stream.Update{Box: mail.Inbox, Stream: ack.Stream, Evidence: evidence})
+	case ack.Grant.IsZero() && mb.Space.CheckDevice(ack.Stream.Recipient, ack.Device) != nil: // it may be from before the list changed
+	case !mb.Ledger.Holds(e, ack.Position) || !mb.take(ack):
 		mb.Env.Reject("acknowledgement", mail.ErrSignature)
 	default:
 		mb.Space.MoveCursors(ack.Stream)
@@ -162,8 +193,13 @@ func (mb *Mailbox) RepeatAcks(q *call.Question, to []chain.Node) (count int) {
 		return 0
 	}
 	for _, s := range q.Streams {
-		if ack, _ := mb.Ledger.Get(mail.Inbox, s).Acknowledged(q.Device); ack != nil {
-			mb.Env.Mention(to, releaseOf(ack))
+		e := mb.Ledger.Get(mail.Inbox, s)
+		if ack, _ := mb.acknowledged(&reader{device: q.Device, grant: q.Grant}, e); ack != nil {
+			release := releaseOf(ack)
+			if ack.Dropped {
+				release.Certificate = e.Certificate
+			}
+			mb.Env.Mention(to, release)
 			mb.Env.Hurry()
 			count++
 		}

@@ -4,6 +4,7 @@
 //   - statement.go brings idle readers the word of other members that no mail waits.
 //   - list.go says whose mail waits.
 //   - ack.go takes acknowledgements, and early.go holds those that have overtaken their mail.
+//   - keyed.go and drop.go ask the section before they act for a device that has a key of its own.
 package mailbox
 
 import (
@@ -35,6 +36,8 @@ type Mailbox struct {
 	queue      []*reader
 	turn       env.Timer
 
+	dropper *dropper
+
 	delayed   *quota.Pool[quota.Host]       // clients' acknowledgements that wait for their mail
 	earlyAcks *quota.Pool[quorum.PublicKey] // members' acknowledgements that do
 }
@@ -47,11 +50,13 @@ func New(member *delivery.Member) *Mailbox {
 		owed:       quota.NewPool[quota.Host](maxBoxes, maxBoxes, 0),
 		delayed:    quota.NewPool[quota.Host](earlyBytes, earlyBytes, 0),
 		earlyAcks:  quota.NewPool[quorum.PublicKey](maxAcks, maxAcks, 0),
+		dropper:    newDropper(member),
 	}
 }
 
 // Touched follows a change of a stream's inbox.
 func (mb *Mailbox) Touched(slot stream.Slot, before, after *stream.Entry) {
+	mb.dropper.touched(slot, after)
 	switch {
 	case after.Head.Number > before.Head.Number:
 		mb.announce(slot, after.Stream.Recipient, before.Head.Number)
@@ -69,6 +74,9 @@ var errRolledBack = fmt.Errorf(
 
 // Subscribed reports whether a call is a reader's that is being served.
 func (mb *Mailbox) Subscribed(id call.ID) bool { return mb.readers[id] != nil }
+
+// Tick asks for the drops that are overdue.
+func (mb *Mailbox) Tick() { mb.dropper.tick() }
 
 // Hangup forgets a client's call.
 func (mb *Mailbox) Hangup(id call.ID) {

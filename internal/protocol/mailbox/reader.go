@@ -56,6 +56,7 @@ type reader struct {
 	id       call.ID
 	host     quota.Host
 	device   mail.Device
+	grant    mail.Grant
 	salvage  bool      // it takes what the node holds, without attestations
 	serving  chain.Ref // the node's key before the listing began, unless it was paused or refilling
 	listing  stream.Listing
@@ -93,7 +94,7 @@ var (
 
 // Read subscribes a client to its mailbox, until its pass expires.
 func (mb *Mailbox) Read(id call.ID, request call.Read) {
-	recipient := mail.AddressOf(request.Pass.Holder)
+	recipient := request.Pass.Mailbox()
 	err := mb.admitReader(id, &request)
 	if err == nil && len(mb.readers) >= maxReaders {
 		err = fmt.Errorf("%w: this node has too many readers", mail.ErrOverloaded)
@@ -106,6 +107,7 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 		mb.expel(others[0], fmt.Errorf("%w: newer readers of the mailbox have taken this one's place", mail.ErrUnavailable))
 	}
 	r := &reader{id: id, host: mb.Env.Cause.Host, device: request.Device, salvage: request.Salvage, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
+	r.grant = request.Pass.Grant
 	if own, serving := mb.Atlas.Serving(); serving && !mb.Refilling {
 		r.serving = own.Ref
 	}
@@ -128,7 +130,10 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 
 // admitReader returns nil if a reader may be served here.
 func (mb *Mailbox) admitReader(id call.ID, request *call.Read) error {
-	recipient := mail.AddressOf(request.Pass.Holder)
+	recipient := request.Pass.Mailbox()
+	if request.Salvage && !request.Pass.Grant.IsZero() {
+		return errKeyedSalvage
+	}
 	if request.Salvage {
 		mb.refer(id, recipient) // first, since the client may know this node by another URL
 		return mb.Passes.Spend(&request.Pass, mail.SalvageAt(mb.Env.Net, mb.Env.Self.API))
@@ -138,6 +143,9 @@ func (mb *Mailbox) admitReader(id call.ID, request *call.Read) error {
 	}
 	if err := mb.reads(recipient); err != nil {
 		return err
+	}
+	if mb.Space.Removed(request.Pass.Grant) {
+		return mail.ErrRemoved
 	}
 	// So a complete drain shows that its reader's list of devices is still the section's.
 	return mb.CheckDevice(recipient, request.Device)
@@ -152,7 +160,7 @@ func (mb *Mailbox) list(r *reader, wanted int) {
 		if i, ok := slices.BinarySearchFunc(r.seen, call.CursorAt(s.Stream, 0), call.Cursor.Compare); ok {
 			number = r.seen[i].Number
 		}
-		if unseen(s, r.device, number) {
+		if _, acknowledged := mb.acknowledged(r, s); max(number, acknowledged) < s.Head.Number && !s.Stream.IsRule() {
 			found, boxes = append(found, s.Slot()), append(boxes, &unread{sent: number, backlog: true, listed: s.Head.Number})
 		}
 		return len(found) < wanted
@@ -292,6 +300,10 @@ func (mb *Mailbox) Flush() {
 
 // attend takes the next step for a reader that has no Mail on its way.
 func (mb *Mailbox) attend(r *reader) {
+	if mb.Space.Removed(r.grant) {
+		mb.expel(r, mail.ErrRemoved)
+		return
+	}
 	if err := mb.Space.CheckDevice(r.listing.Recipient, r.device); err != nil && !r.salvage {
 		mb.expel(r, err) // the list has changed, and may no longer have this device
 		return
@@ -379,7 +391,7 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 			mb.served(r, slot)
 			continue
 		}
-		ack, acknowledged := e.Acknowledged(r.device)
+		ack, acknowledged := mb.acknowledged(r, e)
 		if max(box.sent, acknowledged) >= e.Head.Number {
 			mb.served(r, slot)
 			continue
@@ -428,6 +440,10 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 			finish()
 		}
 		mb.Rounds.Ask(request)
+	}
+	if !r.grant.IsZero() && (len(runs) > 0 || pending > 1) {
+		pending++
+		mb.confirmListed(r, finish)
 	}
 	finish()
 }

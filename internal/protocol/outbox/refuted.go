@@ -36,9 +36,13 @@ func (v *view) refuted(d *pendingDelivery) uint64 {
 	return guess
 }
 
-// beforeRefuted returns the position before that guess, or else the outbox's head.
+// beforeRefuted returns the position before that guess, or else the outbox's head. For a removed device it returns
+// the last that is known to have been certified.
 func (v *view) beforeRefuted(d *pendingDelivery) mail.Position {
 	entry, guess := v.Ledger.Get(mail.Outbox, d.stream), v.refuted(d)
+	if v.Space.Removed(d.stream.Grant) {
+		return entry.Certain()
+	}
 	if guess == 0 {
 		return entry.Head
 	}
@@ -59,7 +63,11 @@ func (c *coordinator) refuseRefuted(d *pendingDelivery) (last mail.Position, use
 	if last == entry.Head {
 		return last, true
 	}
-	c.calls.refuseAll(d, mail.ErrOutranked, func(s *send) bool { return s.state == taken && s.last > last.Number })
+	reason := mail.ErrOutranked
+	if c.Space.Removed(d.stream.Grant) {
+		reason = mail.ErrRemoved
+	}
+	c.calls.refuseAll(d, reason, func(s *send) bool { return s.state == taken && s.last > last.Number })
 	return last, last.Number > entry.Released.Number || last.Number > 0 && len(d.sends) > 0
 }
 

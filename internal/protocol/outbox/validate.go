@@ -25,7 +25,7 @@ func (v *validator) consecutive(messages []mail.Message) error {
 		return fmt.Errorf("%w: there are no messages", mail.ErrGap)
 	}
 	s := messages[0].Stream
-	if err := v.Serves(mail.AddressOf(s.Sender)); err != nil {
+	if err := v.Serves(s.Owner(mail.Outbox)); err != nil {
 		return err
 	}
 	if err := v.Ledger.Closure.Refuses(v.Ledger.Get(mail.Outbox, s)); err != nil {
@@ -57,6 +57,9 @@ func (v *validator) authentic(s *send) error {
 	}
 	if err := v.verify(s.messages[s.count-1:]); err != nil {
 		return err
+	}
+	if s.messages[s.count-1].Number() > entry.Certain().Number && v.Space.Removed(entry.Stream.Grant) {
+		return mail.ErrRemoved
 	}
 	if _, outranked := v.outranked(entry, s.messages); outranked && !s.handedBack {
 		return mail.ErrOutranked
@@ -101,6 +104,8 @@ func (v *validator) room(s *send, entry *stream.Entry, fresh []mail.Message) err
 		size += int64(len(fresh[i].Payload))
 	}
 	switch {
+	case v.Space.Removed(entry.Stream.Grant):
+		return mail.ErrRemoved
 	case v.Space.DiskFull:
 		return errDiskFull
 	case entry.Held()+len(fresh) > mail.Window || size > mail.WindowBytes:

@@ -46,7 +46,7 @@ func (g *grants) give(recipient address.Address, device mail.Device, now time.Ti
 // takesDevice reports whether a question's device goes by the asker's list, as far as this member knows. The zero
 // Device has no list, but must hear that devices have cursors, in case it stands for one that has yet to find its place.
 func (ps *Polls) takesDevice(q *call.Question) bool {
-	asker := mail.AddressOf(q.Asker)
+	asker := q.Owner()
 	switch {
 	case q.Device == mail.Device{}:
 		for _, s := range q.Streams {

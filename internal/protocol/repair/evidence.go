@@ -80,8 +80,9 @@ func (ec *evidenceChecker) rooted(w *want) (*stream.Record, error) {
 }
 
 // checkAck checks a record's acknowledgement. One that the root has counts even if a captured sibling forged it.
+// A drop has a certificate instead.
 func (ec *evidenceChecker) checkAck(w *want, live *stream.Entry) error {
-	if ack := w.to.Ack; ack == nil || sameAck(ack, live.Ack) || ack.Check(ec.env.Net) == nil {
+	if ack := w.to.Ack; ack == nil || ack.Dropped || sameAck(ack, live.Ack) || ack.Check(ec.env.Net) == nil {
 		return nil
 	}
 	if root, _ := ec.rooted(w); !sameAck(w.to.Ack, root.Ack) {

@@ -131,8 +131,8 @@ func (s *States) Furnish(root, base quorum.Hash) peer.Tree {
 		if to.Attested() != from.Attested() {
 			piece.Evidence = s.ledger.Records.Evidence(piece.Slot, to.Attested(), false)
 		}
-		if to.Certified != from.Certified {
-			piece.Certificate = s.ledger.Records.Certificate(piece.Slot, to.Certified)
+		if to.Certifies() != from.Certifies() {
+			piece.Certificate = s.ledger.Records.Certificate(piece.Slot, to.Certifies())
 		}
 		if room -= weight(&piece); room <= 0 || len(tree.Pieces) == peer.MaxWants {
 			tree.Pieces = nil // some would save no round trip

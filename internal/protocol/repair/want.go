@@ -171,7 +171,7 @@ func (im *importer) try(c *Copy, w *want) error {
 		return errUnproved
 	case c.Purpose == Cover && im.arbiter.votersScales(w.slot).Keeps(w.from, w.to):
 		return nil
-	case c.Purpose == Report && !c.Thorough && !im.ledger.Records.Adds(w.from, w.to):
+	case c.Purpose == Report && !c.Thorough && !w.to.Certifies().IsDrop() && !im.ledger.Records.Adds(w.from, w.to):
 		return im.evidence.checkAck(w, live) // which is all that a union may take from it
 	case c.Purpose == Cover && (w.from.Empty() || w.to.Box == mail.Inbox && !c.Thorough):
 		return errUncovered
@@ -292,8 +292,10 @@ func (im *importer) survives(live *stream.Entry, root *stream.Record) bool {
 	if live.Forked && !root.Forked && len(live.Rivals) == 0 {
 		return false
 	}
-	if live.Ack != nil && !sameAck(live.Ack, root.Ack) && live.Ack.Check(im.env.Net) != nil {
-		return false
+	if ack := live.Ack; ack != nil && !sameAck(ack, root.Ack) {
+		if ack.Dropped && !im.dropSurvives(live, root) || !ack.Dropped && ack.Check(im.env.Net) != nil {
+			return false
+		}
 	}
 	if !signedOrKnown(im.env.Net, live.Record(), root.Cursors) {
 		return false
@@ -320,7 +322,7 @@ func (im *importer) request(w *want) peer.Want {
 		request.Mark = w.to.Attested()
 	}
 	if !w.proved && im.evidence.lacksCertificate(w) {
-		request.Certified = w.to.Certified
+		request.Certified = w.to.Certifies()
 	}
 	return request
 }

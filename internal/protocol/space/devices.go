@@ -29,6 +29,8 @@ func newDevices() devices {
 
 type deviceList struct {
 	rules map[stream.Slot]mail.DeviceRule
+	keyed map[stream.Slot]*mail.KeyList
+	keys  mail.KeyLists // the same, the latest first
 	mail.DeviceList
 }
 
@@ -49,20 +51,48 @@ func (a *Accounts) noteDeviceRule(e *stream.Entry, m *mail.Message) {
 	recipient := e.Stream.Recipient
 	list := a.devices.lists[recipient]
 	if list == nil {
-		list = &deviceList{rules: map[stream.Slot]mail.DeviceRule{}}
+		list = &deviceList{rules: map[stream.Slot]mail.DeviceRule{}, keyed: map[stream.Slot]*mail.KeyList{}}
 	}
 	delete(list.rules, e.Slot())
-	if m != nil && len(list.rules) < maxDeviceRules {
+	delete(list.keyed, e.Slot())
+	if m != nil && len(list.keyed) < maxDeviceRules {
+		if keys := mail.ParseKeyList(m); keys != nil {
+			list.keyed[e.Slot()] = keys
+		}
+	}
+	if m != nil && m.Stream.Grant.IsZero() && len(list.rules) < maxDeviceRules {
 		if rule, ok := mail.ParseDeviceRule(m.Payload); ok {
 			list.rules[e.Slot()] = rule
 		}
 	}
-	if len(list.rules) == 0 {
+	if len(list.rules)+len(list.keyed) == 0 {
 		delete(a.devices.lists, recipient)
 		return
 	}
-	list.DeviceList = mail.ListDevices(a.ledger.Network(), slices.Collect(maps.Values(list.rules)))
+	list.keys = mail.KeyLists(slices.Collect(maps.Values(list.keyed))).Latest()
+	list.DeviceList = mail.ListDevices(a.ledger.Network(), slices.AppendSeq(list.keys.Rules(), maps.Values(list.rules)))
 	a.devices.lists[recipient] = list
+}
+
+// Keys returns a recipient's lists of the devices that have keys of their own, the latest first.
+func (d *devices) Keys(recipient address.Address) mail.KeyLists {
+	if list := d.lists[recipient]; list != nil {
+		return list.keys
+	}
+	return nil
+}
+
+// Removed reports whether this node knows that a grant's device has been removed.
+func (d *devices) Removed(g mail.Grant) bool {
+	return !g.IsZero() && d.Keys(mail.AddressOf(g.Terms().Identity)).Removes(g)
+}
+
+// KeyedPlaces returns the places of all a recipient's devices, if it has a list of keys.
+func (d *devices) KeyedPlaces(recipient address.Address) []mail.DeviceKey {
+	if len(d.Keys(recipient)) == 0 {
+		return nil
+	}
+	return d.lists[recipient].Places()
 }
 
 // CheckDevice returns mail.ErrDevices if a device goes by another list than the recipient has here.
@@ -79,7 +109,9 @@ func (a *Accounts) DeviceRules(recipient address.Address) []stream.Slot {
 	if list == nil {
 		return nil
 	}
-	return slices.SortedFunc(maps.Keys(list.rules), func(a, b stream.Slot) int { return bytes.Compare(a[:], b[:]) })
+	slots := slices.AppendSeq(slices.Collect(maps.Keys(list.rules)), maps.Keys(list.keyed))
+	slices.SortFunc(slots, func(a, b stream.Slot) int { return bytes.Compare(a[:], b[:]) })
+	return slots
 }
 
 // HasList reports whether a recipient's list of devices has had its first reader.

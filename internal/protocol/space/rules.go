@@ -24,7 +24,7 @@ func newRules() rules {
 func isRule(e *stream.Entry) bool { return e.Box == mail.Inbox && e.Stream.IsRule() }
 
 // largestRule is what the longest rule's message counts as.
-var largestRule = int64(stream.Size(&mail.Message{Payload: mail.DeviceRule{}.Payload()}) + mail.MaxDeviceName)
+var largestRule = int64(stream.Size(&mail.Message{}) + mail.MaxKeyList)
 
 // RuleIn returns the message that a rule's inbox holds, or nil if it holds nothing that could be a rule.
 func RuleIn(ledger *stream.Ledger, e *stream.Entry) *mail.Message {
@@ -59,8 +59,8 @@ func (a *Accounts) Standing(s *mail.Stream) call.Standing {
 	if len(a.rules.held) == 0 {
 		return call.Unruled
 	}
-	switch about := nameOf(a, pairOf(s)); {
-	case a.rules.blocks[about] > 0:
+	switch about := nameOf(a, pair{s.From(), s.Recipient}); {
+	case a.rules.blocks[about] > 0 && !s.Unlocks: // what was accepted before the block must stay readable
 		return call.BlockedSender
 	case a.rules.allows[about] > 0:
 		return call.AllowedSender

@@ -11,6 +11,7 @@
 package space
 
 import (
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"hash/maphash"
 
 	"github.com/lanternet/lanternet/address"
@@ -91,7 +92,7 @@ type Accounts struct {
 	heavy     heavy
 	ruled     map[name]int64 // by recipient: what its rules take
 	rules     rules
-	devices   devices
+	devices
 
 	outboxes int64
 	hashes   int64 // the part of that which the ledger can do without
@@ -163,7 +164,10 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 		now.heads ^= stream.Share(&after.Stream, before.Head.Number) ^ stream.Share(&after.Stream, after.Head.Number)
 	}
 	a.noteMailbox(before, after)
-	if !after.Stream.IsRule() {
+	switch {
+	case after.Stream.IsRule():
+		add(a.ruled, nameOf(a, after.Stream.Recipient), overhead+bodies)
+	case !after.Stream.Unlocks: // which holds no letters that a reader could miss
 		released := int64(after.Released.Number - before.Released.Number)
 		if !after.IsTally() { // which has the zero key for a sender, as mail may
 			now.dropped += released
@@ -172,8 +176,6 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 		a.countAhead(before, -1)
 		a.countAhead(after, 1)
 		a.countReleasers(before, after)
-	} else {
-		add(a.ruled, nameOf(a, after.Stream.Recipient), overhead+bodies)
 	}
 	if max(old.unread, now.unread) >= largest {
 		a.noteHeavy(nameOf(a, after.Stream.Recipient), owner, now.unread)
@@ -207,7 +209,7 @@ func (a *Accounts) Crowded() bool { return a.DiskFull || a.inboxes >= a.Claims.o
 func (a *Accounts) Room(s *mail.Stream) int64 {
 	owner := nameOf(a, pairOf(s))
 	own := a.pairs[owner]
-	if a.rules.blocks[owner] > 0 && !s.IsRule() {
+	if a.Standing(s) == call.BlockedSender && !s.IsRule() {
 		return 0
 	}
 	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])
@@ -235,7 +237,10 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 	idle := a.Claims.Idle(s)
 	known = known && !idle
 	// A recipient whose mailbox is being flooded must still be able to make rules.
-	known = known || a.rules.allows[owner] > 0 || s.IsRule() && a.ledger.Totals.Mailbox(s.Recipient) > 0
+	known = known || a.Standing(s) == call.AllowedSender || s.IsRule() && a.ledger.Totals.Mailbox(s.Recipient) > 0
+	if s.Unlocks { // it shares the standing of the mail that waits for it
+		known = known || a.pairs[nameOf(a, pair{s.Signer(), s.Recipient})].unread > 0
+	}
 	switch {
 	case !a.Crowded() && !idle:
 		return closedAt*a.part() - a.inboxes

@@ -123,8 +123,13 @@ func (e *Entry) noteRank(m *mail.Message, position mail.Position) {
 // to be genuine before it is written.
 func (l *Ledger) applyInbox(slot Slot, e *Entry, u *Update, certified mail.Position) error {
 	ack := u.Ack
-	if ack != nil && (ack.Stream != e.Stream || ack.Position.Number <= e.Released.Number || l.Signatures.checkAck(ack) != nil) {
+	fresh := ack != nil && ack.Stream == e.Stream && ack.Position.Number > e.Released.Number
+	if !fresh || !u.Dropped && l.Signatures.checkAck(ack) != nil {
 		ack = nil
+	}
+	var certificate *mail.Attestation
+	if u.Dropped {
+		certificate = u.Certificate
 	}
 	if certified.Number > e.Head.Number {
 		// An acknowledgement excuses missing bodies only if the certified chain
@@ -139,13 +144,13 @@ func (l *Ledger) applyInbox(slot Slot, e *Entry, u *Update, certified mail.Posit
 		}
 		if floor != e.Head {
 			l.release(slot, e, floor)
-			e.Ack, ack = ack, nil
+			e.Ack, e.Certificate, ack = ack, certificate, nil
 		}
 		e.Head, e.Bytes = certified, e.Bytes+size
 	}
 	if ack != nil && l.Bodies.holds(e, ack.Position) {
 		l.release(slot, e, ack.Position)
-		e.Ack = ack
+		e.Ack, e.Certificate = ack, certificate
 	}
 	return nil
 }
@@ -266,7 +271,7 @@ func (l *Ledger) Set(slot Slot, r *Record) {
 	if e.Box == mail.Inbox {
 		e.Rivals = before.Rivals
 	}
-	certificate := l.Records.Certificate(slot, r.Certified)
+	certificate := l.Records.Certificate(slot, r.Certifies())
 	shared, met := l.Bodies.meet(slot, e, r.Head)
 	if met && r.Released.Number >= e.Released.Number {
 		l.Bodies.truncate(slot, e, shared)

@@ -26,14 +26,39 @@ type Cursor struct {
 	Places    []mail.DeviceKey
 	Index     uint8 // of the device, among Places
 	Versioned bool  // the list's version is not zero
+	// Keyed is zero unless the device has a key of its own. Position then has no hash, and the list is left out.
+	// Its Identity is Recipient, and is left zero here.
+	Keyed mail.GrantTerms
 }
 
+func (cur *Cursor) isKeyed() bool { return cur.Keyed.Since > 0 }
+
 // Place names the cursor's device.
-func (cur *Cursor) Place() mail.DeviceKey { return cur.Places[cur.Index] }
+func (cur *Cursor) Place() mail.DeviceKey {
+	if cur.isKeyed() {
+		return mail.PlaceOf(cur.Keyed.Device)
+	}
+	return cur.Places[cur.Index]
+}
 
 // Code implements the canonical encoding. It leaves out Recipient, which Cursors gives once.
+// A keyed cursor starts with the number 0. It is no larger than another, so that a record fits in the tree.
 func (cur *Cursor) Code(c *wire.Coder) {
-	cur.Position.Code(c)
+	number := cur.Position.Number
+	if cur.isKeyed() {
+		number = 0
+	}
+	c.Uint(&number)
+	if number == 0 {
+		c.Uint(&cur.Position.Number)
+		cur.Signature.Code(c)
+		cur.Keyed.CodeDevice(c)
+		return
+	}
+	if c.Reading() {
+		cur.Position.Number = number
+	}
+	cur.Position.Hash.Code(c)
 	cur.Signature.Code(c)
 	wire.List(c, &cur.Places, mail.MaxDevices)
 	wire.Small(c, &cur.Index, mail.MaxDevices)
@@ -43,12 +68,25 @@ func (cur *Cursor) Code(c *wire.Coder) {
 
 // Signed reports whether a stream's recipient has signed the cursor for the device at its place.
 func (cur *Cursor) Signed(n *chain.Network, name mail.Stream) bool {
+	if cur.isKeyed() {
+		return cur.keyedAck(name, cur.Position).CheckDevice(n) == nil
+	}
 	ack := mail.Ack{Stream: name, Position: cur.Position, Recipient: cur.Recipient, Signature: cur.Signature}
 	ack.Device = mail.Device{Number: cur.Index + 1, Of: uint8(len(cur.Places))}
 	if cur.Versioned {
 		ack.Device.List = mail.ListVersion(n, cur.Places)
 	}
 	return ack.Device.Shared() && ack.CheckDevice(n) == nil
+}
+
+// keyedAck returns the acknowledgement that a keyed cursor stands for. Its place in the list is not signed.
+func (cur *Cursor) keyedAck(name mail.Stream, position mail.Position) *mail.Ack {
+	terms := cur.Keyed
+	terms.Identity = cur.Recipient
+	return &mail.Ack{
+		Stream: name, Position: position, Recipient: terms.Device, Signature: cur.Signature,
+		Grant: terms.Grant(), Device: mail.Device{Number: 1, Of: 2},
+	}
 }
 
 // compareCursors puts the furthest first.
@@ -63,9 +101,13 @@ type Cursors []Cursor
 
 // codeLast ends the encoding of an entry or a record. It adds nothing if there are no cursors.
 func (cs *Cursors) codeLast(c *wire.Coder) {
-	if c.Reading() && c.Remaining() == 0 || !c.Reading() && len(*cs) == 0 {
-		return
+	if c.Reading() && c.Remaining() > 0 || !c.Reading() && len(*cs) > 0 {
+		cs.Code(c)
 	}
+}
+
+// Code implements the canonical encoding, of at least one cursor.
+func (cs *Cursors) Code(c *wire.Coder) {
 	var recipient quorum.PublicKey
 	if !c.Reading() {
 		recipient = (*cs)[0].Recipient
@@ -83,7 +125,7 @@ func (cs *Cursors) codeLast(c *wire.Coder) {
 
 func (cs Cursors) wellFormed() bool {
 	for i, cur := range cs {
-		if int(cur.Index) >= len(cur.Places) || cs[:i].index(cur.Place()) >= 0 {
+		if !cur.isKeyed() && int(cur.Index) >= len(cur.Places) || cs[:i].index(cur.Place()) >= 0 {
 			return false
 		}
 	}
@@ -147,7 +189,29 @@ func (l *Ledger) MoveCursor(part *mail.Ack, places []mail.DeviceKey) {
 		Position: part.Position, Recipient: part.Recipient, Signature: part.Signature,
 		Places: places, Index: part.Device.Number - 1, Versioned: part.Device.List != quorum.Hash{},
 	}
-	before := l.entries.get(mail.Inbox, part.Stream)
+	l.joinCursor(part.Stream, cur)
+}
+
+// Pass takes the checked acknowledgement of a device that has a key of its own.
+func (l *Ledger) Pass(ack *mail.Ack) {
+	terms := ack.Grant.Terms()
+	cur := Cursor{Position: mail.Position{Number: ack.Position.Number}, Recipient: terms.Identity, Signature: ack.Signature}
+	cur.Keyed, cur.Keyed.Identity = terms, quorum.PublicKey{}
+	l.joinCursor(ack.Stream, cur)
+}
+
+// Passing is Entry.Acknowledged for the place of such a device.
+func (l *Ledger) Passing(e *Entry, place mail.DeviceKey) (*mail.Ack, uint64) {
+	i, number := e.Cursors.index(place), e.Passed(place)
+	if number == e.Released.Number || !e.Cursors[i].isKeyed() {
+		return e.Ack, e.Released.Number
+	}
+	position, _ := l.Bodies.position(e, number)
+	return e.Cursors[i].keyedAck(e.Stream, position), number
+}
+
+func (l *Ledger) joinCursor(name mail.Stream, cur Cursor) {
+	before := l.entries.get(mail.Inbox, name)
 	record := before.Record()
 	if record.coversCursor(cur) {
 		return

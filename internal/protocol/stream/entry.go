@@ -45,6 +45,9 @@ func SlotOf(box mail.Box, stream mail.Stream) Slot {
 	if stream.IsSequel() {
 		name = append(name, wire.Encode(new(stream.Base))...)
 	}
+	if !stream.IsPlain() {
+		name = wire.Join(name, wire.Func(new(stream).CodeSender))
+	}
 	slot := Slot(sha256.Sum256(name))
 	owner := stream.Owner(box)
 	copy(slot[:ownerBytes], owner[:])
@@ -122,7 +125,7 @@ type Evidence struct {
 	Attestation *mail.Attestation // the far end's, for Summary.Attested
 	Ack         *mail.Ack         // for an inbox's release
 	Rivals      []mail.Header     // two that no one chain holds, for a forked outbox; an inbox's last released
-	Certificate *mail.Attestation // the outbox's own, for Summary.Certified
+	Certificate *mail.Attestation // the section's own, for what the box's record Certifies
 }
 
 // Code implements the canonical encoding.
@@ -190,6 +193,16 @@ type Update struct {
 	Messages []mail.Message // consecutive
 	Evidence
 	Top mail.SignedRank // goes with a receipt, for the members that have not held the messages
+	// Dropped is no part of the encoding. The caller sets it if the update ShowsDrop, and it has checked the certificate.
+	Dropped bool
+}
+
+// ShowsDrop reports whether u has a mail.DroppedAck, and a certificate for that under some key.
+func (u *Update) ShowsDrop(key chain.Ref) bool {
+	if u.Ack == nil || !u.Ack.Dropped || u.Certificate == nil || u.Certificate.Key != key {
+		return false
+	}
+	return u.Certificate.Claim == mail.Claim{Box: u.Box, Stream: u.Stream, Position: certifies(mail.Position{}, u.Ack)}
 }
 
 // Code implements the canonical encoding.

@@ -19,12 +19,12 @@ func (rs *Records) KeepEvidence(slot Slot, evidence Evidence) {
 	}
 }
 
-// Certificate returns what the ledger has to show for an outbox's certified mark, or nil.
+// Certificate returns what the ledger has to show for what a record Certifies, or nil.
 func (rs *Records) Certificate(slot Slot, mark mail.Position) *mail.Attestation {
-	if mark.Number == 0 {
+	if mark == (mail.Position{}) {
 		return nil
 	}
-	if e, ok := rs.entries.at(slot); ok && e.Certified == mark && e.Certificate != nil {
+	if e, ok := rs.entries.at(slot); ok && e.Certifies() == mark && e.Certificate != nil {
 		return e.Certificate
 	}
 	if a := new(mail.Attestation); kv.Load(rs.store, keptKey(slot, keptCertificate, mark), a) {

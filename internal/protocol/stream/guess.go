@@ -246,7 +246,9 @@ func (c *Closure) highestForgotten() uint64 {
 
 // Sibling returns the outbox of another stream between the same two.
 func (l *Ledger) Sibling(s *mail.Stream, nonce [8]byte) *Entry {
-	return l.entries.get(mail.Outbox, mail.Stream{Sender: s.Sender, Recipient: s.Recipient, Nonce: nonce})
+	sibling := s.Original()
+	sibling.Nonce = nonce
+	return l.entries.get(mail.Outbox, sibling)
 }
 
 // Announce raises the highest rank between a stream's sender and recipient, if the ledger has any outbox of theirs

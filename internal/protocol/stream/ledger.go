@@ -111,7 +111,7 @@ func (l *Ledger) save(slot Slot, before, after *Entry) {
 	if a := before.Attestation; a != nil && a != after.Attestation && l.Versions.pins(after, a.Position.Number) {
 		l.Records.KeepEvidence(slot, Evidence{Attestation: a})
 	}
-	if a := before.Certificate; a != nil && a.Position != after.Certified && l.Versions.pins(after, a.Position.Number) {
+	if a := before.Certificate; a != nil && a.Position != after.Certifies() && l.Versions.pins(after, a.Position.Number) {
 		l.Records.KeepEvidence(slot, Evidence{Certificate: a})
 	}
 	data, kept := wire.Encode(after), after

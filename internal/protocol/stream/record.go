@@ -35,6 +35,20 @@ type Record struct {
 // Record returns what the tree holds about e.
 func (e *Entry) Record() *Record { return &Record{e.Summary, e.Ack, e.Cursors} }
 
+// Certifies returns the position at which the record needs a certificate of its own section, or the zero position.
+// That is an outbox's certified mark, or the claim by which an inbox has dropped mail.
+func (r *Record) Certifies() mail.Position { return certifies(r.Certified, r.Ack) }
+
+// Certifies is that of e's record.
+func (e *Entry) Certifies() mail.Position { return certifies(e.Certified, e.Ack) }
+
+func certifies(certified mail.Position, ack *mail.Ack) mail.Position {
+	if ack != nil && ack.Dropped {
+		return mail.DropPosition(ack.Position)
+	}
+	return certified
+}
+
 // Code implements the canonical encoding. It refuses a record that no ledger could hold.
 func (r *Record) Code(c *wire.Coder) {
 	r.Box.Code(c)
@@ -56,6 +70,7 @@ func (r *Record) Code(c *wire.Coder) {
 			r.Ack = &mail.Ack{Stream: r.Stream, Position: r.Released}
 		}
 		r.Ack.CodeSigned(c)
+		c.Require(r.Ack.Grant.IsZero(), "a device has released mail")
 	}
 	r.codeUnverified(c)
 	if r.Box == mail.Inbox {

@@ -32,6 +32,7 @@ func (s *Signatures) Vet(updates ...*Update) { s.VetWith(nil, updates...) }
 // VetWith is Vet with other signatures in the same batch, and reports whether all were good.
 func (s *Signatures) VetWith(others []quorum.Signed, updates ...*Update) bool {
 	var batch []quorum.Signed
+	var granted mail.Grant // the latest in the batch
 	known := 0
 	var messages []*mail.Message
 	var positions []mail.Position
@@ -47,9 +48,12 @@ func (s *Signatures) VetWith(others []quorum.Signed, updates ...*Update) bool {
 		for i := range u.Messages {
 			if m := &u.Messages[i]; s.vetted[m] != nil {
 				known++
-			} else if m.Number() > head && len(m.Payload) <= mail.MaxPayload && len(batch) < MaxRun {
+			} else if m.Number() > head && vettable(m) && len(batch) < MaxRun {
 				position := m.Position(s.net)
-				batch = append(batch, quorum.Signed{Key: m.Stream.Sender, Digest: m.Signs(s.net, position), Signature: m.Signature})
+				batch = append(batch, quorum.Signed{Key: m.Stream.Signer(), Digest: m.Signs(s.net, position), Signature: m.Signature})
+				if grant := m.Stream.Grant; !grant.IsZero() && grant != granted {
+					batch, granted = append(batch, grant.Signature(s.net)), grant
+				}
 				messages, positions = append(messages, m), append(positions, position)
 			}
 		}
@@ -70,6 +74,15 @@ func (s *Signatures) VetWith(others []quorum.Signed, updates ...*Update) bool {
 		s.vetted[m] = &vetted{*m, positions[i]}
 	}
 	return true
+}
+
+// vettable reports whether nothing but signatures could make Message.Check fail.
+func vettable(m *mail.Message) bool {
+	if m.Stream.IsPlain() {
+		return len(m.Payload) <= mail.MaxPayload
+	}
+	fits := m.Stream.Grant.IsZero() || m.Stream.Grant.Terms().Device == m.Stream.Signer()
+	return len(m.Payload) <= mail.MaxPayload && fits && (!m.Stream.Unlocks || m.Rank == 0)
 }
 
 // aside returns the signature that an update needs beside its messages' and its attestation's, if that is just one.
