@@ -18,7 +18,7 @@ import (
 )
 
 // DeviceKey names one reader of an identity. The reader draws it at random, and keeps it with its cursors.
-// It is no secret, and signs nothing: each device has the identity's key.
+// It is no secret, and signs nothing. A device with a key of its own is named by PlaceOf.
 type DeviceKey [8]byte
 
 // NewDeviceKey draws a key. Its first byte is not zero, unlike that of a PlaceKey.
@@ -93,6 +93,8 @@ type DeviceRule struct {
 	// Number is the one that the device claims, or that is closed. Of reserves all the numbers up to it.
 	Number, Of uint8
 	Name       string
+
+	ownKey bool // it stands for a line of a KeyList, and is never encoded
 }
 
 // Code implements the canonical encoding.
@@ -124,6 +126,9 @@ type ListedDevice struct {
 	// Joining says that no other device has read since this one was added. Its mail is kept all the same.
 	Joining bool `json:"joining,omitempty"`
 
+	// OwnKey says that the device has a key of its own, and so is shut out once it is removed.
+	OwnKey bool `json:"own_key,omitempty"`
+
 	// place is what stands for the device in the version. For the only holder of a number that is its PlaceKey,
 	// so that what the others have acknowledged still counts when a reserved number is taken.
 	place DeviceKey
@@ -140,6 +145,8 @@ func (d ListedDevice) String() string {
 		notes = append(notes, fmt.Sprintf("reserved for device %d", d.Number))
 	case d.Number > 0:
 		notes = append(notes, fmt.Sprintf("device %d", d.Number))
+	case d.OwnKey:
+		notes = append(notes, "with its own key")
 	case d.Joining:
 		notes = append(notes, "joining")
 	}
@@ -175,7 +182,7 @@ func ListDevices(n *chain.Network, rules []DeviceRule) (list DeviceList) {
 			list.Devices[i].Joining = false
 		case r.Kind != DeviceWelcomed:
 			if reserved = max(reserved, r.Of); i < 0 {
-				list.Devices = append(list.Devices, ListedDevice{r.Key, r.Name, r.Number, r.Kind == DeviceJoining, r.Key})
+				list.Devices = append(list.Devices, ListedDevice{r.Key, r.Name, r.Number, r.Kind == DeviceJoining, r.ownKey, r.Key})
 				holders[r.Number]++
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base32"
 	"errors"
+	"math"
 	"strings"
 	"unique"
 
@@ -86,7 +87,7 @@ func (g Grant) Signed(n *chain.Network, signer quorum.PublicKey, digest quorum.H
 }
 
 // maxListNumber bounds the numbers of an identity's KeyLists.
-const maxListNumber = 1<<21 - 1
+const maxListNumber = math.MaxUint32
 
 // Code implements the canonical encoding, of a grant that is not zero.
 func (g *Grant) Code(c *wire.Coder) {

@@ -131,7 +131,7 @@ func (ls KeyLists) Rules() (rules []DeviceRule) {
 		rules = append(rules, DeviceRule{Kind: NumberClosed})
 	}
 	for _, d := range ls.Devices() {
-		rules = append(rules, DeviceRule{Kind: DeviceListed, Key: PlaceOf(d.Key), Name: d.Name})
+		rules = append(rules, DeviceRule{Kind: DeviceListed, Key: PlaceOf(d.Key), Name: d.Name, ownKey: true})
 	}
 	return rules
 }

@@ -13,6 +13,8 @@ import (
 // ErrDeviceEdit fails a change to the list of devices that cannot be made.
 var ErrDeviceEdit = errors.New("the list of devices cannot be changed so")
 
+var errDevicesFull = fmt.Errorf("%w: there may be up to %d, so remove one first", ErrDeviceEdit, mail.MaxDevices)
+
 // ListDevices learns the readers for which an identity's mail is kept.
 type ListDevices struct {
 	Task     *Task
@@ -53,6 +55,10 @@ func (in AddDevice) apply(m *Machine) {
 		e.end(fmt.Errorf("%w: %w", ErrDeviceEdit, err))
 		return
 	}
+	if !in.Identity.Grant.IsZero() {
+		e.end(errNotOwner)
+		return
+	}
 	if in.Key.IsPlace() || slices.Contains(in.Replaced, in.Key) {
 		e.end(fmt.Errorf("%w: %v cannot be added", ErrDeviceEdit, in.Key))
 		return
@@ -66,6 +72,10 @@ func (in AddDevice) apply(m *Machine) {
 
 func (in RemoveDevices) apply(m *Machine) {
 	e := deviceEditor{m.mailboxFor(in.Task, in.Identity)}
+	if !in.Identity.Grant.IsZero() {
+		e.end(errNotOwner)
+		return
+	}
 	closeIfEmpty := func() { // another client may have removed the rest meanwhile
 		e.fetch(func(list *mail.DeviceList) { e.keepClosed(list, 0, e.succeed) })
 	}
@@ -81,7 +91,16 @@ func (in RemoveDevices) apply(m *Machine) {
 
 // fetchRules goes on with the rules on which the section agrees.
 func (e deviceEditor) fetchRules(then func([]mail.DeviceRule)) {
-	e.agreeOn(call.List{Devices: true}, func(agreed listing) { then(agreed.deviceRules()) })
+	e.fetchListing(func(agreed listing) { then(agreed.deviceRules()) })
+}
+
+func (e deviceEditor) fetchListing(then func(listing)) {
+	e.agreeOn(call.List{Devices: true}, func(agreed listing) {
+		if in := e.identity.inbox; in != nil && in.locks != nil {
+			in.locks.takeLists(agreed.keyLists())
+		}
+		then(agreed)
+	})
 }
 
 func (e deviceEditor) listOf(rules ...mail.DeviceRule) *mail.DeviceList {
@@ -95,11 +114,15 @@ func (e deviceEditor) fetch(then func(*mail.DeviceList)) {
 // find goes on with the rules, and the devices that have some keys. It fails if any has none, so that a mistyped key
 // changes nothing.
 func (e deviceEditor) find(keys []mail.DeviceKey, then func([]mail.DeviceRule, []mail.ListedDevice)) {
-	e.fetchRules(func(rules []mail.DeviceRule) {
+	e.fetchListing(func(agreed listing) {
 		var found []mail.ListedDevice
+		rules := agreed.deviceRules()
 		list := e.listOf(rules...)
 		for _, key := range keys {
 			device, listed := list.Find(key)
+			if !listed && inAnyList(agreed.keyLists(), key) { // its removal may have no receipt
+				device, listed = mail.ListedDevice{Key: key, OwnKey: true}, true
+			}
 			if !listed {
 				e.end(fmt.Errorf("%w: %v is not listed", ErrDeviceEdit, key))
 				return
@@ -109,6 +132,12 @@ func (e deviceEditor) find(keys []mail.DeviceKey, then func([]mail.DeviceRule, [
 			}
 		}
 		then(rules, found)
+	})
+}
+
+func inAnyList(lists mail.KeyLists, key mail.DeviceKey) bool {
+	return slices.ContainsFunc(lists, func(l *mail.KeyList) bool {
+		return slices.ContainsFunc(l.Devices, func(d mail.KeyedDevice) bool { return mail.PlaceOf(d.Key) == key })
 	})
 }
 
@@ -126,7 +155,7 @@ func (in *AddDevice) full(list *mail.DeviceList) bool {
 // then too long. So those that stay have room. If too many withdraw, some find room at their next try.
 func (e deviceEditor) enlist(in *AddDevice, rules []mail.DeviceRule, spread time.Duration, then func()) {
 	if in.full(e.listOf(rules...)) {
-		e.end(fmt.Errorf("%w: there may be up to %d, so remove one first", ErrDeviceEdit, mail.MaxDevices))
+		e.end(errDevicesFull)
 		return
 	}
 	// A rule by which the device has listed itself will not do, since the device may be about to withdraw that.
@@ -162,6 +191,17 @@ func (e deviceEditor) keepClosed(list *mail.DeviceList, leaving int, then func()
 func (e deviceEditor) unlist(list *mail.DeviceList, devices []mail.ListedDevice, then func()) {
 	if len(devices) == 0 {
 		then()
+		return
+	}
+	var keyed keyChange
+	others := slices.DeleteFunc(slices.Clone(devices), func(d mail.ListedDevice) bool {
+		if d.OwnKey {
+			keyed.remove = append(keyed.remove, d.Key)
+		}
+		return d.OwnKey
+	})
+	if len(keyed.remove) > 0 {
+		keyEditor{e}.publish(keyed, func(mail.KeyLists) { e.unlist(list, others, then) })
 		return
 	}
 	closing := mail.DeviceRule{Kind: mail.NumberClosed, Number: devices[0].Number}

@@ -67,9 +67,11 @@ type enroller struct {
 func (in *inbox) seekPlace() {
 	if in.enroller == nil {
 		in.enroller = &enroller{inbox: in, own: in.m.listings[in.identity]}
-		in.enroller.mailbox = in.background(func(error) {})
 	}
 	e := in.enroller
+	if e.task == nil || e.task.scope.over() {
+		e.mailbox = in.background(func(err error) { in.setPlace(mail.Device{}, err) })
+	}
 	e.refusals, e.overfull = 0, 0
 	e.lookAfter(e.unchanged.Add(relistPause).Sub(in.m.now))
 }
@@ -95,7 +97,7 @@ func (e *enroller) consider(rules []mail.DeviceRule) {
 		return
 	}
 	e.m.sync(&e.task.scope, e.identity, func() { // the key is about to be known outside
-		if !admits(list, e.own.Number) {
+		if !admits(list, e.own.Number) || !e.identity.Grant.IsZero() {
 			e.withdraw()
 			e.settle(list, &UnlistedError{e.own.Key, list.Devices})
 			return
@@ -211,7 +213,7 @@ func (e *enroller) settle(list *mail.DeviceList, err error) {
 	}
 	e.place = place
 	e.inbox.setPlace(place, err)
-	if err == nil && welcomes(list, e.own.Key) {
+	if err == nil && e.identity.Grant.IsZero() && welcomes(list, e.own.Key) {
 		// It signs under no earlier list from now on, so no joining device can lose mail any more.
 		// After a failure, the next reader to start tries again.
 		deviceEditor{e.inbox.background(func(error) {})}.welcome(list.Devices)

@@ -27,6 +27,7 @@
 //   - inbox.go and the read files verify, screen, order and acknowledge mail.
 //   - steps.go and members.go have what a task of several steps needs.
 //   - The mailbox files list a mailbox at every member, and change its rules. The devices files keep the list of those.
+//   - unlock.go lets devices that have keys of their own open a sender's mail. The read_lock files are their part.
 //   - The file files pace a file's parts, and put them together again.
 //   - The jobs files share letters out among workers. They stand beside the machine, and use nothing of it.
 //   - The receipt_ files fetch a receipt's proof, stamp and renewal.

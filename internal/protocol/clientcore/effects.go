@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -77,6 +78,8 @@ type Delivered struct {
 	Cost        Cost
 	// Beyond are the content hashes of the attested messages that follow the stream's own, if another copy of the sender has signed any.
 	Beyond []quorum.Hash
+	// Unlock is 0, or names the Unlocked after which the recipient's devices can open the messages.
+	Unlock uint64
 }
 
 // Refused says that more than a third of the section refuses a stream's next message, for a reason that may pass.
@@ -108,6 +111,8 @@ type Arrived struct {
 	Unchecked bool
 	// Skips are those in its own stream, as far as they are not saved. An Ack hands them to a later machine.
 	Skips []Skip
+	// Key opens the letter, if that is encrypted and the identity is a device with a key of its own.
+	Key *secrecy.Secret
 }
 
 // Progressed says that a task begins a further step, for which the client's own line may need so long.

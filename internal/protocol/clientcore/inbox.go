@@ -71,6 +71,8 @@ type inbox struct {
 	list          listCheck
 	reader        *reader // the latest
 	rules         senderRules
+	locks         *locks // nil unless the identity is a device with a key of its own
+	fellows       fellows
 }
 
 func (m *Machine) inboxOf(id *Identity) *inbox {
@@ -81,6 +83,9 @@ func (m *Machine) inboxOf(id *Identity) *inbox {
 			sequels: map[mail.Stream][]mail.Stream{}, spreading: map[mail.Stream]time.Time{},
 			lacking: map[mail.Stream]time.Time{}, list: listCheck{next: map[mail.Stream]mail.Position{}},
 			rules: senderRules{blocked: map[quorum.PublicKey]bool{}},
+		}
+		if !id.Grant.IsZero() {
+			id.inbox.locks = newLocks(id.inbox)
 		}
 		if id.Acking == AsListed {
 			id.inbox.standing = unplaced
@@ -100,6 +105,7 @@ func (in *inbox) restore(r Record) error {
 	in.cursors[stream] = at
 	in.noteSequel(stream)
 	in.sender(stream.Sender).passed += saved.acked.Number
+	in.sender(stream.Sender).unlocks = stream.Unlocks
 	return err
 }
 
@@ -140,9 +146,12 @@ func (in *inbox) advance(letter *Signed) (missed uint64, fresh bool) {
 type recipient struct {
 	address address.Address
 	device  mail.Device
+	grant   mail.Grant
 }
 
-func (in *inbox) recipient() recipient { return recipient{in.identity.address(), in.readingAs()} }
+func (in *inbox) recipient() recipient {
+	return recipient{in.identity.address(), in.readingAs(), in.identity.Grant}
+}
 
 var errSkipped = errors.New("the node skipped mail that was never acknowledged")
 
@@ -195,7 +204,7 @@ func signedAfter(n *chain.Network, recipient recipient, stream mail.Stream, run 
 		return nil, nil
 	}
 	if start := messages[0].After; start.Number > position.Number {
-		if !excuses(n, run.Ack, recipient.device, stream, start) {
+		if !excuses(n, run.Ack, recipient, stream, start) {
 			return nil, errSkipped
 		}
 		position = start
@@ -210,18 +219,23 @@ func signedAfter(n *chain.Network, recipient recipient, stream mail.Stream, run 
 		if err != nil {
 			return nil, invalidRun("has a message that its sender did not sign")
 		}
-		letters[i] = Signed{m, position}
+		letters[i] = Signed{Message: m, Position: position}
 	}
 	return letters, nil
 }
 
 // excuses reports whether an acknowledgement lets a run start after a position. Another device's does not.
 // Nor does one of any other position, since a recipient that discards mail signs whatever head a member has listed.
-func excuses(n *chain.Network, ack *mail.Ack, device mail.Device, stream mail.Stream, start mail.Position) bool {
+// A drop has no proof that lasts, so subscription.pass takes a quorum's word for it.
+func excuses(n *chain.Network, ack *mail.Ack, own recipient, stream mail.Stream, start mail.Position) bool {
 	switch {
 	case ack == nil || ack.Stream != stream || ack.Position != start:
 		return false
-	case ack.Device == device:
+	case ack.Dropped:
+		return true
+	case !ack.Grant.IsZero():
+		return ack.Passes() && ack.Grant == own.grant && ack.CheckDevice(n) == nil
+	case ack.Device == own.device:
 		return ack.CheckDevice(n) == nil
 	}
 	return ack.Check(n) == nil
@@ -256,7 +270,7 @@ func (in *inbox) genuine(sc *scope, from *member, a *mail.Attestation, checked m
 func (in *inbox) sign(streams []mail.Stream) []mail.Ack {
 	acks := make([]mail.Ack, len(streams))
 	for i, stream := range streams {
-		acks[i] = in.identity.Device.Ack(in.m.network, in.identity.Secret, stream, in.signable(stream))
+		acks[i] = in.identity.ack(in.m.network, in.identity.Device, stream, in.signable(stream))
 	}
 	return acks
 }
@@ -324,6 +338,7 @@ func (in *inbox) ackOne(stream mail.Stream, position mail.Position) {
 	in.saveCursor(stream)
 	in.saveTrail(stream)
 	in.tellSoon(stream)
+	in.locks.acknowledged(stream, nil)
 }
 
 // ackAgain is for a letter that is served though the device's cursor in the section has passed it. Members drop mail

@@ -70,7 +70,9 @@ func (in List) apply(m *Machine) {
 
 func (in HasMore) apply(m *Machine) {
 	b := m.mailboxFor(in.Task, in.Identity)
-	beyond := func(u call.Unread) bool { return !u.Stream.IsRule() && u.Head.Number > in.Known[u.Stream] }
+	beyond := func(u call.Unread) bool {
+		return !u.Stream.IsRule() && !u.Stream.Unlocks && u.Head.Number > in.Known[u.Stream]
+	}
 	b.poll(byQuorum(func(l *lister, done func(error)) {
 		more := false
 		l.list(call.List{}, func(page []call.Unread) ([]mail.Ack, error) {
@@ -165,7 +167,7 @@ func (b mailbox) dropAt(l *lister, request call.List, which func(*call.Unread) b
 			if !page[i].Signed(n) { // an acknowledgement of that could stop the stream
 				return nil, errors.New("it lists a message that its sender has not signed")
 			}
-			acks = append(acks, mail.NewAck(n, b.identity.Secret, page[i].Stream, page[i].Head))
+			acks = append(acks, b.identity.ack(n, mail.Device{}, page[i].Stream, page[i].Head))
 			dropped[page[i].Stream] = page[i].Head.Number
 		}
 		return acks, nil

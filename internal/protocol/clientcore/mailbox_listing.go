@@ -30,6 +30,7 @@ type entry struct {
 	sender      quorum.PublicKey
 	rule, block bool
 	device      mail.DeviceRule // if it is about a device instead
+	keys        string          // the payload, if it is a mail.KeyList
 }
 
 // listing is what one member says that a mailbox holds.
@@ -88,12 +89,14 @@ func (l *listings) agree(e entry) bool {
 // addPage takes down a page of one member's listing.
 func (l listing) addPage(n *chain.Network, page []call.Unread) {
 	for _, unread := range page {
-		e := entry{stream: unread.Stream, sender: unread.Stream.Sender}
+		e := entry{stream: unread.Stream, sender: unread.Stream.From()}
 		payload := ruleIn(n, &unread)
 		if rule, ok := mail.ParseRule(payload); ok {
 			e.sender, e.rule, e.block = rule.Sender, true, rule.Block
-		} else if rule, ok := mail.ParseDeviceRule(payload); ok {
+		} else if rule, ok := mail.ParseDeviceRule(payload); ok && unread.Stream.Grant.IsZero() {
 			e.device = rule
+		} else if payload != nil && mail.ParseKeyList(unread.Rule) != nil {
+			e.keys = string(payload)
 		}
 		l.add(e, unread.Messages, unread.Bytes)
 	}
@@ -116,12 +119,15 @@ func ruleIn(n *chain.Network, unread *call.Unread) []byte {
 func (l listing) contents() (box Contents) {
 	bySender := listing{}
 	for e, unread := range l {
+		if e.stream.Unlocks { // it takes room, but holds no letters
+			unread.Messages = 0
+		}
 		e.stream = mail.Stream{}
 		bySender.add(e, unread.Messages, unread.Bytes)
 	}
 	for e, unread := range bySender {
 		switch {
-		case unread.Messages == 0, e.device.Kind != 0:
+		case unread.Messages+unread.Bytes == 0, e.device.Kind != 0, e.keys != "":
 		case e.rule && e.block:
 			box.Blocked = append(box.Blocked, e.sender)
 		case e.rule && bySender[entry{sender: e.sender, rule: true, block: true}].Messages > 0: // a block overrides it
@@ -150,5 +156,15 @@ func (l listing) deviceRules() (rules []mail.DeviceRule) {
 			rules = append(rules, e.device)
 		}
 	}
-	return rules
+	return append(rules, l.keyLists().Rules()...)
+}
+
+// keyLists returns those of a listing, the latest first.
+func (l listing) keyLists() (lists mail.KeyLists) {
+	for e, unread := range l {
+		if e.keys != "" && unread.Messages > 0 {
+			lists = append(lists, mail.ParseKeyList(&mail.Message{Payload: []byte(e.keys)}))
+		}
+	}
+	return lists.Latest()
 }

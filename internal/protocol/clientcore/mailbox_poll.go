@@ -49,7 +49,8 @@ type poll struct {
 	steps   *Task
 	step    pollStep
 	running map[quorum.PublicKey]bool
-	pages   map[quorum.PublicKey]int // the most pages and batches that each member has come in one step
+	removed map[quorum.PublicKey]bool // those that say that the identity's device has been removed
+	pages   map[quorum.PublicKey]int  // the most pages and batches that each member has come in one step
 }
 
 func (b mailbox) poll(newStep func(quorum.Roster) pollStep, then func()) {
@@ -69,6 +70,7 @@ func (p *poll) round(found Members) {
 		}
 		p.key, p.steps, p.step = found.Key, p.task.subtask(), p.newStep(found.Key.Roster)
 		p.running, p.pages = map[quorum.PublicKey]bool{}, map[quorum.PublicKey]int{}
+		p.removed = map[quorum.PublicKey]bool{}
 	}
 	p.failure = errDisagree
 	p.task.note(errFewListings)
@@ -90,7 +92,14 @@ func (p *poll) stepEnded(at quorum.PublicKey, enough bool, err error) {
 	if err != nil {
 		p.failure = err
 	}
+	if errors.Is(err, mail.ErrRemoved) && !p.identity.Grant.IsZero() {
+		p.removed[at] = true
+	}
 	switch {
+	case len(p.removed) >= p.key.Roster.Witnesses():
+		p.m.timers.Stop(&p.alarm)
+		p.m.end(&p.task.scope)
+		p.end(mail.ErrRemoved)
 	case enough:
 		p.m.timers.Stop(&p.alarm)
 		p.m.end(&p.task.scope)

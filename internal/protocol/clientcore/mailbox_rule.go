@@ -23,7 +23,7 @@ type ruleSending struct {
 // sendRule goes on once a rule has its receipt.
 func (b mailbox) sendRule(payload []byte, then func()) {
 	m, secret := b.m, b.identity.Secret
-	r := &ruleSending{identity: Identity{Secret: secret, Resend: ruleResend, Owner: b.identity.Owner}}
+	r := &ruleSending{identity: b.identity.aside()}
 	r.task, r.then = b.task.subtask(), func(err error) {
 		if m.end(&r.task.scope); err != nil {
 			b.end(err)
@@ -31,13 +31,13 @@ func (b mailbox) sendRule(payload []byte, then func()) {
 			then()
 		}
 	}
-	name, salt := mail.Stream{Sender: secret.Public(), Recipient: b.identity.address()}, m.fresh()
+	name, salt := b.identity.streamTo(b.identity.address()), m.fresh()
 	binary.BigEndian.PutUint64(name.Nonce[:], m.fresh())
 	copy(name.Nonce[:], mail.RuleNonce)
 	sign := func(name mail.Stream, after mail.Position) Signed {
 		message := mail.Message{Stream: name, After: after, Salt: salt, Payload: payload}
 		position := message.Sign(m.network, secret)
-		return Signed{message, position}
+		return Signed{Message: message, Position: position}
 	}
 	r.stream = m.NewStream(&r.identity, name)
 	r.stream.Owner, m.ruleSendings = r, append(m.ruleSendings, r)
@@ -47,8 +47,11 @@ func (b mailbox) sendRule(payload []byte, then func()) {
 // fresh draws a number, and mixes in the time, since a machine that is put back to a snapshot draws the same again.
 func (m *Machine) fresh() uint64 { return m.rand.Uint64() ^ uint64(m.now.UnixNano()) }
 
-// ruleOf returns the rule that a result is about, or nil.
-func ruleOf(result Result) *ruleSending {
+// streamOwner is a part of the machine that has a stream of its own, whose results the driver is not given.
+type streamOwner interface{ hear(*Machine, Result) }
+
+// ownerOf returns the part that a result is for, or nil.
+func ownerOf(result Result) streamOwner {
 	var s *Stream
 	switch r := result.(type) {
 	case Certified:
@@ -64,8 +67,8 @@ func ruleOf(result Result) *ruleSending {
 	default:
 		return nil
 	}
-	rule, _ := s.Owner.(*ruleSending)
-	return rule
+	owner, _ := s.Owner.(streamOwner)
+	return owner
 }
 
 func (r *ruleSending) hear(m *Machine, result Result) {

@@ -84,7 +84,7 @@ type asking struct {
 
 // quorumRead goes on once a tally is satisfied, unless sc ends first.
 func (m *Machine) quorumRead(sc *scope, id *Identity, question call.Question, newTally func(quorum.Roster) tally, then func()) *quorumRead {
-	question.Asker, question.Nonce = id.Secret.Public(), m.rand.Uint64()
+	question.Asker, question.Grant, question.Nonce = id.Secret.Public(), id.Grant, m.rand.Uint64()
 	c := &quorumRead{
 		m: m, identity: id, scope: scope{parent: sc}, question: question, newTally: newTally, then: then,
 		pause: leastReadPause, open: map[*member]*asking{}, rounds: &m.rounds,

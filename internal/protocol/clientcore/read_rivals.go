@@ -89,7 +89,7 @@ func (s *subscription) followRivals(runs []call.Run, then func()) {
 		if !parts {
 			continue
 		}
-		if shared == rival && !excuses(r.m.network, run.Ack, s.recipient.device, stream, rival) {
+		if shared == rival && !excuses(r.m.network, run.Ack, s.recipient, stream, rival) {
 			r.readWhole(stream)
 			s.fail(invalidRun("is out of order"))
 			return

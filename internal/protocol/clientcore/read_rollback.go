@@ -97,7 +97,7 @@ func (in *inbox) signServed(runs []call.Run) (acks []mail.Ack) {
 	for i := range runs {
 		a := &runs[i].Attestation
 		if a.Position.Number < in.cursors[a.Stream].acked.Number && !in.reader.differs(a.Stream, a.Position) {
-			acks = append(acks, in.identity.Device.Ack(in.m.network, in.identity.Secret, a.Stream, a.Position))
+			acks = append(acks, in.identity.ack(in.m.network, in.identity.Device, a.Stream, a.Position))
 		}
 	}
 	return acks

@@ -16,6 +16,7 @@ import (
 type correspondent struct {
 	passed uint64 // the sum of the cursors in its streams
 	gaps
+	unlocks bool   // its streams carry no letters, so nothing of theirs is missed
 	missed  uint64 // letters, as far as is known
 	saved   gaps
 	unacked []stretch
@@ -63,11 +64,17 @@ func (in *inbox) restoreMissed(r Record) error {
 }
 
 // had counts the sender's letters that have been yielded.
-func (c *correspondent) had() uint64 { return c.passed - c.skipped }
+func (c *correspondent) had() uint64 {
+	if c.unlocks {
+		return 0
+	}
+	return c.passed - c.skipped
+}
 
 // yielded notes a letter that skips some in its stream, and returns how many of its sender's the application is now to be
 // told that it has missed. Those up to the number that was recalled for the stream were counted then.
 func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (missed uint64) {
+	c.unlocks = letter.Message.Stream.Unlocks
 	c.passed, c.skipped = c.passed+skipped+1, c.skipped+skipped
 	c.missed = max(c.missed+min(skipped, letter.Message.After.Number-recalled), c.skipped)
 	missed, c.told = c.missed-c.told, c.missed

@@ -59,8 +59,9 @@ func (s *Stream) recounted(v *verified) {
 		arrived++
 	}
 	if arrived > 0 {
+		unlock := s.m.oweUnlocks(s, a, arrived)
 		s.goOnAfter(arrived)
-		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:]})
+		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:], unlock})
 	}
 	if len(s.queue) == 0 && s.midFile() {
 		return

@@ -72,7 +72,11 @@ func (c *coordinator) refuseRefuted(d *pendingDelivery) (last mail.Position, use
 }
 
 // seekRefuted asks the destination about an outbox that begins with a refuted guess, and reports whether it does.
+// It also reports true for one that holds only what a removed device can never have certified.
 func (t *turns) seekRefuted(d *pendingDelivery) bool {
+	if t.Space.Removed(d.stream.Grant) {
+		return !d.kept
+	}
 	guess, refuted := t.refutedFirst(d)
 	if _, lately := t.sought[d.stream]; refuted && !lately && t.sought.add(t.Env, d.stream) {
 		entry := t.Ledger.Get(mail.Outbox, d.stream)

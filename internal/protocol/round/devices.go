@@ -23,7 +23,8 @@ type deviceChecks struct {
 // shutsOut reports whether an outbox's position is a removed device's, and is not known to have had a certificate.
 // Any member can put messages in an outbox, and so in a root. The certified mark needs evidence.
 func (d deviceChecks) shutsOut(e *stream.Entry, position mail.Position) bool {
-	return e.Box == mail.Outbox && position.Number > e.Certain().Number && d.space.Removed(e.Stream.Grant)
+	certified := max(e.Certified.Number, e.Receipted())
+	return e.Box == mail.Outbox && position.Number > certified && d.space.Removed(e.Stream.Grant)
 }
 
 // lock returns the one that a receipt for a stream must name.

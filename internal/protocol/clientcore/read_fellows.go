@@ -1,0 +1,52 @@
+package clientcore
+
+import (
+	"slices"
+
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// Each device with a key of its own is a sender for the order of mail. But an application sees identities, and its
+// acknowledgement covers all that it was yielded before from the same one.
+
+// fellows has, for each identity that has written from such a device, the letters that are yielded and not
+// acknowledged, in order. Of those in a row from one stream it has the last.
+type fellows map[quorum.PublicKey][]StreamEnd
+
+// noteFellow follows a letter that is yielded.
+func (in *inbox) noteFellow(letter *Signed) {
+	name := letter.Message.Stream
+	ends, noted := in.fellows[name.From()]
+	if !noted && name.Grant.IsZero() {
+		return
+	}
+	if own := in.senders[name.From()]; !noted && own != nil {
+		for _, s := range own.unacked {
+			ends = append(ends, StreamEnd{s.stream, s.end})
+		}
+	}
+	for len(ends) > 0 && ends[0].Position.Number <= in.cursors[ends[0].Stream].acked.Number {
+		ends = ends[1:]
+	}
+	if last := len(ends) - 1; last >= 0 && ends[last].Stream == name {
+		ends = ends[:last]
+	}
+	if in.fellows == nil {
+		in.fellows = fellows{}
+	}
+	in.fellows[name.From()] = append(ends, StreamEnd{name, letter.Position})
+}
+
+// ackFellows acknowledges what the other devices of a letter's identity had sent, and was yielded before that letter.
+func (in *inbox) ackFellows(name mail.Stream, position mail.Position) {
+	ends := in.fellows[name.From()]
+	if len(ends) == 0 || position.Number <= in.cursors[name].acked.Number {
+		return
+	}
+	i := slices.IndexFunc(ends, func(e StreamEnd) bool { return e.Stream == name && e.Position.Number >= position.Number })
+	for _, end := range ends[:max(i, 0)] {
+		in.ack(end.Stream, end.Position, false, nil)
+	}
+	in.fellows[name.From()] = ends[max(i, 0):]
+}

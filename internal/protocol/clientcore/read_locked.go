@@ -1,0 +1,242 @@
+package clientcore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/timer"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// A letter comes before its unlock. So a device's reader holds it, and its sender's later letters behind it. No cursor
+// passes a letter that is held, so a new reading is served it again.
+
+const (
+	// unlockWait is how long a drain waits for the unlocks of the letters that it has found.
+	unlockWait = 10 * time.Second
+	// lockedPoll is how often a reader asks whether what it holds has been discarded.
+	lockedPoll = 15 * time.Second
+)
+
+// LockedError is client.LockedError.
+type LockedError struct{ Streams []mail.Stream }
+
+func (e *LockedError) Error() string {
+	const text = "%v: in %d of its streams, the sender has not given this identity's devices the key to a letter"
+	return fmt.Sprintf(text, ErrIncomplete, len(e.Streams))
+}
+
+func (e *LockedError) Unwrap() error { return ErrIncomplete }
+
+// locked is the mail that one reading holds.
+type locked struct {
+	r       *reader
+	lines   map[quorum.PublicKey]*lockedLine
+	to      map[mail.Stream]mail.Position // how far each stream is held
+	bytes   int
+	stirred []quorum.PublicKey // whose first letters may be open now
+	poll    timer.Timer
+}
+
+// lockedLine is one sender's letters, in the order of their yielding. Beyond maxParked they are dropped but for the
+// head of the first, and the reading starts over once that is open.
+type lockedLine struct {
+	letters []Signed
+	dropped bool
+	fetch   int // of the lists, after which the first letter is waited for no longer, if it is an unlock
+}
+
+// lockedDrain is a drain that has been complete but for letters that were held. It outlasts its readers.
+type lockedDrain struct {
+	task  *Task
+	due   map[mail.Stream]mail.Position
+	began time.Time
+	asked bool
+}
+
+// isShut reports whether a letter cannot be yielded yet. An unlock waits for a fetching of the lists.
+func (h *locked) isShut(letter *Signed, fetch int) bool {
+	l, m := h.r.locks, &letter.Message
+	if m.Stream.Unlocks {
+		return l.ring.Lacks(m) && (fetch == 0 || l.ended < fetch)
+	}
+	_, encrypted := nameOfSecret(m)
+	return encrypted && l.secretFor(m) == nil
+}
+
+// holds reports whether a letter has to wait, or follows one that does.
+func (h *locked) holds(letter *Signed) bool {
+	if h.r.locks == nil || letter.Position.Number <= h.r.cursors[letter.Message.Stream].yielded.Number {
+		return false
+	}
+	return h.lines[letter.Message.Stream.Sender] != nil || h.isShut(letter, 0)
+}
+
+// hold takes such a letter, and reports whether it was new.
+func (h *locked) hold(letter *Signed) bool {
+	name := letter.Message.Stream
+	if letter.Position.Number <= h.to[name].Number {
+		return false
+	}
+	if h.lines == nil {
+		h.lines, h.to = map[quorum.PublicKey]*lockedLine{}, map[mail.Stream]mail.Position{}
+	}
+	line := h.lines[name.Sender]
+	if line == nil {
+		line = new(lockedLine)
+		h.lines[name.Sender] = line
+	}
+	if h.to[name] = letter.Position; !line.dropped {
+		line.letters, h.bytes = append(line.letters, *letter), h.bytes+heldSize(letter)
+	}
+	if h.bytes > maxParked && !line.dropped {
+		h.shed(line)
+	}
+	if name.Unlocks && line.fetch == 0 {
+		line.fetch = h.r.locks.fetch()
+	}
+	h.pollSoon()
+	return true
+}
+
+func heldSize(letter *Signed) int { return len(letter.Message.Payload) + parkedOverhead }
+
+func (h *locked) shed(line *lockedLine) {
+	const head = 64 // has the key that names a secret or a lock
+	for i := range line.letters {
+		h.bytes -= heldSize(&line.letters[i])
+	}
+	first := line.letters[0]
+	first.Message.Payload = slices.Clone(first.Message.Payload[:min(len(first.Message.Payload), head)])
+	line.letters, line.dropped = []Signed{first}, true
+}
+
+// stirLocked has all the first letters looked at again.
+func (r *reader) stirLocked() {
+	if r == nil || len(r.locked.lines) == 0 {
+		return
+	}
+	byKey := func(a, b quorum.PublicKey) int { return slices.Compare(a[:], b[:]) }
+	r.locked.stirred = slices.SortedFunc(maps.Keys(r.locked.lines), byKey)
+	r.m.soon(waiter{scope: &r.life, then: func(error) { r.work() }})
+}
+
+// stirFor follows an unlock that has come in some stream. The identity's own key may have unlocked anyone's mail.
+func (h *locked) stirFor(name mail.Stream) {
+	if name.Owner(mail.Outbox) == name.Recipient {
+		h.r.stirLocked()
+	} else if h.lines[name.Signer()] != nil {
+		h.stirred = append(h.stirred, name.Signer())
+	}
+	if h.r.locks != nil && len(h.r.locks.unacked[name]) > 0 {
+		h.pollSoon()
+	}
+}
+
+// next yields the first letter of a line that has been stirred, or else leaves that line.
+func (h *locked) next() {
+	sender := h.stirred[0]
+	line := h.lines[sender]
+	if line == nil || h.isShut(&line.letters[0], line.fetch) {
+		h.stirred = h.stirred[1:]
+		return
+	}
+	if line.dropped {
+		h.stirred, h.r.ending = nil, nil
+		h.r.startOver()
+		return
+	}
+	letter := line.letters[0]
+	line.letters[0], line.letters, h.bytes = Signed{}, line.letters[1:], h.bytes-heldSize(&letter)
+	if name := letter.Message.Stream; h.to[name] == letter.Position {
+		delete(h.to, name)
+	}
+	if line.fetch = 0; len(line.letters) == 0 {
+		delete(h.lines, sender)
+	} else if next := &line.letters[0]; next.Message.Stream.Unlocks && h.isShut(next, 0) {
+		line.fetch = h.r.locks.fetch()
+	}
+	if !h.r.hasRecalled(&letter) {
+		h.r.yield(&letter)
+	}
+}
+
+func (h *locked) pollSoon() {
+	if r := h.r; !h.poll.Running() {
+		r.m.set(&h.poll, &r.life, r.m.jitter(lockedPoll), func() {
+			h.recall(h.doubtful(), func() {
+				if len(h.doubtful()) > 0 {
+					h.pollSoon()
+				}
+			})
+		})
+	}
+}
+
+// doubtful returns the streams that may have left the mailbox, though the device still waits for some of their mail.
+func (h *locked) doubtful() []mail.Stream {
+	streams := slices.AppendSeq(h.r.locks.unmet(), maps.Keys(h.to))
+	slices.SortFunc(streams, compareStreams)
+	return slices.Compact(streams)
+}
+
+// recall asks a quorum how far those are acknowledged. The reading starts over if it holds mail that has gone.
+func (h *locked) recall(left []mail.Stream, then func()) {
+	if len(left) == 0 {
+		then()
+		return
+	}
+	r, streams := h.r, left[:min(len(left), call.MaxMarks)]
+	q, acked := call.Question{Box: mail.Inbox, Device: r.readingAs(), Streams: streams}, make([]call.Number, len(streams))
+	r.m.quorumRead(&r.life, r.identity, q, func(roster quorum.Roster) tally { return recollection(roster, acked) }, func() {
+		recalled := map[mail.Stream]uint64{}
+		for i, name := range streams {
+			recalled[name] = uint64(acked[i])
+		}
+		for _, name := range streams {
+			r.locks.acknowledged(name, recalled)
+		}
+		for _, line := range h.lines {
+			if first := &line.letters[0]; first.Position.Number <= recalled[first.Message.Stream] {
+				r.startOver()
+				return
+			}
+		}
+		h.recall(left[len(streams):], then)
+	})
+}
+
+// putsOffEnd is for a drain that is complete but for what is held. It has the drain go on, and reports true, while the
+// letters that were held at its first completion may yet be unlocked. After that the drain ends with a LockedError.
+func (h *locked) putsOffEnd() bool {
+	r := h.r
+	if r.locks == nil || r.ending.Err != nil {
+		return false
+	}
+	d := &r.locks.drain
+	if d.task != r.task {
+		*d = lockedDrain{task: r.task, due: maps.Clone(h.to), began: r.m.now}
+	}
+	maps.DeleteFunc(d.due, func(name mail.Stream, to mail.Position) bool {
+		return h.to[name].Number == 0 || r.cursors[name].yielded.Number >= to.Number
+	})
+	switch waited, unmet := r.m.now.Sub(d.began), r.locks.unmet(); {
+	case len(d.due) > 0 && waited < unlockWait:
+		r.ending = nil
+		r.m.set(new(timer.Timer), &r.life, max(waited/2, unlockWait/100), r.startOver)
+	case len(unmet) > 0 && !d.asked:
+		ending := r.ending
+		r.ending, d.asked = nil, true
+		h.recall(unmet, func() { r.end(ending.Err) })
+	case len(d.due) > 0:
+		r.ending.Err = &LockedError{slices.SortedFunc(maps.Keys(d.due), compareStreams)}
+		return false
+	default:
+		return false
+	}
+	return true
+}
