@@ -37,7 +37,7 @@ func (c *Client) Confirm(ctx context.Context, letter Letter) (*Sending, error) {
 
 // ConfirmID is Confirm for a letter that the application no longer has. It takes the sender and the ID on trust.
 func (c *Client) ConfirmID(ctx context.Context, from Identity, id quorum.Hash) (*Sending, error) {
-	confirmation := wire.Encode(mail.NewConfirmation(c.config.Network, c.config.Secret, id, time.Now()))
+	confirmation := wire.Encode(c.config.Grant.Confirm(c.config.Network, c.config.Secret, id, time.Now()))
 	return c.Post(ctx, from, mail.Envelope{Type: mail.ConfirmationType, Answers: id}, bytes.NewReader(confirmation))
 }
 

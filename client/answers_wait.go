@@ -211,7 +211,8 @@ func (o *onlooker) prepare(a *answers) (err error) {
 	}
 	config := &a.c.config
 	o.client, err = Open(Config{
-		Network: config.Network, Secret: config.Secret, Beside: a.c, Reader: Onlooker, FilesOnDisk: true, Log: config.Log,
+		Network: config.Network, Secret: config.Secret, Grant: config.Grant, Beside: a.c, Reader: Onlooker,
+		FilesOnDisk: true, Log: config.Log,
 	})
 	if err == nil {
 		o.client.incoming.spool = a.c.incoming.spool // an answer may outlast the onlooker

@@ -27,7 +27,10 @@ func (c *Client) AddDevice(ctx context.Context, key mail.DeviceKey, name string,
 }
 
 // RemoveDevice has mail kept for some devices no longer, and ends their reading. Mail that waited only for them is
-// dropped once the others have next read. It takes no secret away: whoever has the identity's key can add any device.
+// dropped once the others have next read.
+//
+// A device with a key of its own is shut out once this returns: it can send, read, discard and change nothing, and
+// cannot open mail that is recorded from then on. Any other device keeps the identity's key, and can add itself again.
 // After the last has gone, mail waits for one that AddDevice adds.
 func (c *Client) RemoveDevice(ctx context.Context, keys ...mail.DeviceKey) error {
 	t := c.newTask()

@@ -39,6 +39,9 @@ type discarding struct {
 func (d *discarding) note(unread *call.Unread) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if unread.Stream.Unlocks {
+		return
+	}
 	after := unread.Head.Number - unread.Messages
 	if lowest, listed := d.after[unread.Stream]; !listed || after < lowest {
 		d.after[unread.Stream] = after

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/api/remote"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -27,7 +28,7 @@ func (c *Client) InterceptCommits(through func(commit func() error) (doubtful bo
 
 // SealWithSeed encrypts as any sender can who has read docs/api.md.
 func SealWithSeed(n *chain.Network, seed quorum.Hash, to Identity, stream mail.Stream, after mail.Position, plaintext []byte) []byte {
-	sealed, err := encrypt(seed, to, sealInfo(n, stream, after), plaintext)
+	sealed, err := encrypt(seed, to, secrecy.Info(n, stream, after), plaintext)
 	if err != nil {
 		panic(err)
 	}

@@ -25,6 +25,8 @@ var migrations = []migration{
 	func(*boltfile.Bucket, string) error { return nil },
 	// Format 6 adds the records of sent messages. Pending ones get theirs as they are restored.
 	func(*boltfile.Bucket, string) error { return nil },
+	// Format 7 adds grants and unlocks, and a saved message's secret. One without that is left to its recipient to unlock.
+	func(*boltfile.Bucket, string) error { return nil },
 }
 
 // sumCopies makes format 4, in which a file's record has the hashes of its parts, once its copy has been whole.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -18,8 +19,8 @@ func TestAnOpeningShowsOneContentToOneRecipient(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	key, _ := openingKey(bob)
-	if opened, _ := unseal(n, key, &mail.Message{Stream: stream, After: after, Payload: sealed}); !bytes.Equal(opened, content) {
+	key := secrecy.PrivateOf(bob)
+	if opened, _ := key.Open(n, &mail.Message{Stream: stream, After: after, Payload: sealed}); !bytes.Equal(opened, content) {
 		t.Fatalf("the recipient reads %q", opened)
 	}
 	unreadable, _ := seal(n, alice, IdentityOf(alice), stream, after, content)
@@ -49,7 +50,7 @@ func TestNoTwoMessagesShareAnEphemeralKey(t *testing.T) {
 	for _, sender := range []*quorum.Secret{alice, quorum.GenerateSecret()} {
 		for number := range uint64(2) {
 			for _, content := range []string{"yes", "no"} {
-				seeds[sealSeed(sender, sealInfo(&chain.Network{}, mail.Stream{}, mail.Position{Number: number}), []byte(content))] = true
+				seeds[sealSeed(sender, secrecy.Info(&chain.Network{}, mail.Stream{}, mail.Position{Number: number}), []byte(content))] = true
 			}
 		}
 	}
@@ -66,7 +67,7 @@ func TestAnOpeningLetsNoNodeDecryptTheMessage(t *testing.T) {
 	m.Payload, _ = seal(n, alice, to, m.Stream, m.After, content)
 	seed := *NewOpening(n, alice, m, content).Seed
 	for _, with := range []func(quorum.Hash, Identity, []byte, []byte) ([]byte, error){encrypt, sealWith} {
-		read, _ := with(seed, to, sealInfo(n, m.Stream, m.After), make([]byte, len(content)))
+		read, _ := with(seed, to, secrecy.Info(n, m.Stream, m.After), make([]byte, len(content)))
 		for i := range read {
 			read[i] ^= m.Payload[i]
 		}

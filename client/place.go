@@ -66,11 +66,11 @@ func (e *UnlistedError) Listed() string {
 	return cmp.Or(strings.Join(names, ", "), "none")
 }
 
-// tableDeviceKey is the store's record of the DeviceKey.
+// tableDeviceKey is the store's record of the DeviceKey. The identity follows it, if the client has a grant.
 const tableDeviceKey = 'd'
 
 // DeviceKey returns the key by which this client is listed. It is kept in the Dir, so a copy of that is the same
-// device, and a client without one is a new device each time.
+// device, and a client without one is a new device each time. With Config.Grant it follows from the Secret.
 func (c *Client) DeviceKey() mail.DeviceKey { return c.deviceKey }
 
 // Enrol does what a reading does first: it lists this client if it is the identity's first reader, and returns an
@@ -81,13 +81,18 @@ func (c *Client) Enrol(ctx context.Context) error {
 }
 
 // ownListing returns the rule by which a client would list itself. It saves the key if that is new.
-func (c *Config) ownListing(s *store, saved []clientcore.Record) mail.DeviceRule {
+func (c *Config) ownListing(s *store, saved []clientcore.Record) (mail.DeviceRule, error) {
 	own := mail.DeviceRule{Kind: mail.DeviceListed, Key: mail.NewDeviceKey(), Name: c.DeviceName}
 	own.Number, own.Of = c.Device.Number, c.Device.Of
+	if !c.Grant.IsZero() {
+		own.Key = mail.PlaceOf(c.Secret.Public())
+	}
 	if i := slices.IndexFunc(saved, func(r clientcore.Record) bool { return r.Key[0] == tableDeviceKey }); i >= 0 {
 		copy(own.Key[:], saved[i].Value)
-	} else if c.Dir != "" {
-		s.add([]clientcore.Record{{Key: []byte{tableDeviceKey}, Value: own.Key[:]}})
+		return own, c.checkState(saved[i].Value)
 	}
-	return own
+	if c.Dir != "" {
+		s.add([]clientcore.Record{{Key: []byte{tableDeviceKey}, Value: append(own.Key[:], c.grantor()...)}})
+	}
+	return own, nil
 }

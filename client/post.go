@@ -124,7 +124,9 @@ func (p *post) draft(index int) (draft, error) {
 		payload, err := p.opening.payload(p.c.config.Network, p.to, stream, after, plaintext)
 		return payload, p.opening.Seed, err
 	}
-	return draft{payloadAt: payloadAt, to: p.to, seat: seat{salt: p.opening.Salt}, post: p, continues: index > 0}, nil
+	return draft{
+		payloadAt: payloadAt, plaintext: plaintext, to: p.to, seat: seat{salt: p.opening.Salt}, post: p, continues: index > 0,
+	}, nil
 }
 
 // enqueue notes a part that is about to be submitted, and returns what stands for it in the queue.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -16,6 +18,8 @@ import (
 const (
 	// repeatBurst is how many parts of a file are repeated at once.
 	repeatBurst = 16
+	// lockedParts is two of the largest bursts in which a file is sent.
+	lockedParts = 128
 	// reachedTime is how long the members have to show that some parts of a file have receipts.
 	reachedTime = 3 * time.Second
 )
@@ -48,8 +52,8 @@ func (o Original) Repeat(ctx context.Context, c *Client, payload []byte) (Delive
 	if mail.NeedsEnvelope(payload) {
 		return o.RepeatPost(ctx, c, mail.Envelope{Size: int64(len(payload))}, bytes.NewReader(payload))
 	}
-	return o.repeat(ctx, c, 1, func(_ int, after mail.Position) ([]byte, error) {
-		return seal(c.config.Network, c.config.Secret, o.To, o.stream(c), after, payload)
+	return o.repeat(ctx, c, 1, func(_ int, after mail.Position) ([]byte, quorum.Hash, error) {
+		return payload, sealSeed(c.config.Secret, secrecy.Info(c.config.Network, o.stream(c), after), payload), nil
 	})
 }
 
@@ -62,24 +66,22 @@ func (o Original) RepeatPost(ctx context.Context, c *Client, e mail.Envelope, co
 	}
 	seed := postSeed(c.config.Network, c.config.Secret, o.To.Address(), o.Salt)
 	opening := &Opening{After: o.After, Seed: &seed, Salt: o.Salt, Envelope: &e}
-	delivery, err := o.repeat(ctx, c, e.Parts(), func(index int, after mail.Position) ([]byte, error) {
+	delivery, err := o.repeat(ctx, c, e.Parts(), func(index int, _ mail.Position) ([]byte, quorum.Hash, error) {
 		plaintext, err := opening.plaintext(content, index)
-		if err != nil {
-			return nil, err
-		}
-		return opening.payload(c.config.Network, o.To, o.stream(c), after, plaintext)
+		return plaintext, seed, err
 	})
 	delivery.Opening = opening
 	return delivery, err
 }
 
 func (o Original) stream(c *Client) mail.Stream {
-	return mail.Stream{Sender: c.config.Secret.Public(), Recipient: o.To.Address(), Nonce: o.Nonce}
+	return mail.Stream{Sender: c.config.Secret.Public(), Grant: c.config.Grant, Recipient: o.To.Address(), Nonce: o.Nonce}
 }
 
 // repeat signs a letter's parts again, and sends the last and all that may lack a receipt.
 func (o Original) repeat(
-	ctx context.Context, c *Client, parts int, payloadAt func(index int, after mail.Position) ([]byte, error),
+	ctx context.Context, c *Client, parts int,
+	plaintextAt func(index int, after mail.Position) (plaintext []byte, seed quorum.Hash, err error),
 ) (delivery Delivery, err error) {
 	if (parts == 1) == (o.ID == quorum.Hash{}) {
 		return Delivery{}, errOtherOriginal
@@ -90,6 +92,9 @@ func (o Original) repeat(
 		found, _ := c.ReceiptFrom(asking, o.stream(c), o.After.Number+1) // with none, all parts are sent
 		cancel()
 		reached = found.Receipt.Message.Number
+		if !found.Receipt.Attestation.Lock.IsZero() { // the original may have stopped before it unlocked its last parts
+			reached -= min(reached, lockedParts)
+		}
 	}
 	var burst []clientcore.Signed
 	for index, after := 0, o.After; index < parts && err == nil; index++ {
@@ -98,8 +103,10 @@ func (o Original) repeat(
 		if len(burst) > 0 { // only the first asks for its rank, and raises those behind it
 			message.Rank = mail.RankAt(time.Time{}) | 1
 		}
-		if message.Payload, err = payloadAt(index, after); err != nil {
-			return Delivery{}, err
+		plaintext, seed, unread := plaintextAt(index, after)
+		secret, info := sealSecret(seed, plaintext), secrecy.Info(c.config.Network, message.Stream, after)
+		if message.Payload, err = encrypt(secret, o.To, info, plaintext); unread != nil || err != nil {
+			return Delivery{}, cmp.Or(unread, err)
 		}
 		after = message.Sign(c.config.Network, c.config.Secret)
 		if parts == 1 && after.Hash != o.ID {
@@ -107,7 +114,7 @@ func (o Original) repeat(
 		}
 		last := index == parts-1
 		if last || after.Number > reached {
-			burst = append(burst, clientcore.Signed{Message: message, Position: after})
+			burst = append(burst, clientcore.Signed{Message: message, Position: after, Secret: secret})
 		}
 		if last || len(burst) == repeatBurst {
 			known := clientcore.Repeated{Rank: mail.Unranked} // later parts are read with the first in any case
@@ -127,7 +134,7 @@ func sendAsBackup(
 	ctx context.Context, c *Client, messages []clientcore.Signed, known clientcore.Repeated,
 ) (Delivery, error) {
 	backup, err := Open(Config{
-		Network: c.config.Network, Secret: c.config.Secret, Beside: c, Reader: Onlooker, Log: noLog,
+		Network: c.config.Network, Secret: c.config.Secret, Grant: c.config.Grant, Beside: c, Reader: Onlooker, Log: noLog,
 	})
 	if err != nil {
 		return Delivery{}, err

@@ -32,7 +32,7 @@ func (r Rollback) String() string {
 	}
 	if r.Incoming {
 		return fmt.Sprintf("%s: it lacks %s that %v sent in stream %x, so other mail from that time may be lost unread",
-			what, messages("letter", r.First, r.Last), Identity(r.Stream.Sender), r.Stream.Nonce)
+			what, messages("letter", r.First, r.Last), Identity(r.Stream.From()), r.Stream.Nonce)
 	}
 	return fmt.Sprintf("%s: %s to address %v (from number %d of stream %x) may be lost, in spite of any receipt, "+
 		"and so may all other mail from that time",

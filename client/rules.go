@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // Allows asks a quorum whether this identity has allowed a letter's sender. A confirmation tells its sender when the
@@ -14,7 +15,7 @@ func (c *Client) Allows(ctx context.Context, letter Letter) (bool, error) {
 	}
 	t, allowed, stream := c.newTask(), new(bool), letter.Message.Stream
 	if letter.isCopy {
-		stream.Sender = letter.Origin.From // rules are by sender, so any stream will do
+		stream.Sender, stream.Grant = letter.Origin.From, mail.Grant{} // rules are by sender, so any stream will do
 	}
 	err := t.run(ctx, clientcore.Allows{
 		Task: &t.Task, Identity: &c.identity, Stream: stream, Number: letter.Position.Number, Allowed: allowed,

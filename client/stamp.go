@@ -63,7 +63,7 @@ func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
 // message, or a stream that is forgotten, the error is ErrTooLate. Renew does what it can for the rest.
 func (c *Client) Renew(ctx context.Context, dossiers ...*Dossier) error {
 	others := func(d *Dossier) bool {
-		return d.Receipt == nil || Identity(d.Receipt.Attestation.Stream.Sender) != c.Identity()
+		return d.Receipt == nil || Identity(d.Receipt.Attestation.Stream.From()) != c.Identity()
 	}
 	if slices.ContainsFunc(dossiers, others) {
 		return errors.New("only the sender of a message can renew its receipt")

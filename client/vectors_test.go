@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -39,9 +40,9 @@ func TestVectors(t *testing.T) {
 	for _, v := range vectors.Identities {
 		id := IdentityOf(quorum.NewSecret(v.Seed))
 		parsed, err := ParseIdentity(" " + strings.ToUpper(v.Identity) + "\n")
-		key, _ := sealingKey(id)
-		if id.String() != v.Identity || err != nil || parsed != id || hex.EncodeToString(key.Bytes()) != v.X25519 {
-			t.Errorf("%s: got %v, %v, %x, %v", v.Identity, id, parsed, key.Bytes(), err)
+		key, _ := secrecy.PublicOf(quorum.PublicKey(id))
+		if id.String() != v.Identity || err != nil || parsed != id || hex.EncodeToString(key[:]) != v.X25519 {
+			t.Errorf("%s: got %v, %v, %x, %v", v.Identity, id, parsed, key, err)
 		}
 	}
 	for _, text := range vectors.NotIdentities {
@@ -57,19 +58,19 @@ func TestVectors(t *testing.T) {
 		}
 	}
 	n := &chain.Network{Domain: quorum.Domain{ID: vectors.Network}}
-	alice, _ := openingKey(quorum.NewSecret(vectors.Identities[0].Seed))
-	bob, _ := openingKey(quorum.NewSecret(vectors.Identities[1].Seed))
+	alice := secrecy.PrivateOf(quorum.NewSecret(vectors.Identities[0].Seed))
+	bob := secrecy.PrivateOf(quorum.NewSecret(vectors.Identities[1].Seed))
 	for _, v := range vectors.Messages {
 		var m mail.Message
 		encoded, _ := hex.DecodeString(v.Message)
 		if err := wire.Decode(encoded, &m); err != nil {
 			t.Fatal(err)
 		}
-		plaintext, encrypted := unseal(n, bob, &m)
-		if encrypted != v.Encrypted || hex.EncodeToString(plaintext) != v.Plaintext || hex.EncodeToString(sealInfo(n, m.Stream, m.After)) != v.Info {
+		plaintext, encrypted := bob.Open(n, &m)
+		if encrypted != v.Encrypted || hex.EncodeToString(plaintext) != v.Plaintext || hex.EncodeToString(secrecy.Info(n, m.Stream, m.After)) != v.Info {
 			t.Errorf("%s: got %q, encrypted %v", v.About, plaintext, encrypted)
 		}
-		if _, opened := unseal(n, alice, &m); opened {
+		if _, opened := alice.Open(n, &m); opened {
 			t.Errorf("%s: another key opened it", v.About)
 		}
 	}

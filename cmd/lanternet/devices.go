@@ -21,18 +21,30 @@ the command that adds it. So does one whose state was lost, which is a new devic
 remove the old one too, or mail is kept for it until the mailbox is full.
 
 A device is "joining" until another has read, and so has heard of it.
-This command works on any machine that has the identity's key.`
+Changes work on any machine that has the identity's key.
+
+A machine that has ever had the identity's key cannot be shut out. So keep that key
+offline, and give each device its own: run "keygen" on the device, --grant what that
+prints, and --join on the device with the grant. Once --remove returns, that device
+can send, read and change nothing, and cannot open mail that is delivered later.
+A sender unlocks each letter for such devices. If it has not, run --unlock.`
 
 type devicesRun struct {
 	*home
 	add     []mail.DeviceKey // at most one
 	remove  []mail.DeviceKey
+	grantee string
+	joined  mail.Grant
+	unlock  bool
 	name    string
 	timeout time.Duration
 }
 
 type devicesResult struct {
 	Devices []mail.ListedDevice `json:"devices"`
+	Grant   mail.Grant          `json:"grant,omitzero"`
+	// Unlocked counts the messages that have been, if that was tried.
+	Unlocked *int `json:"unlocked,omitempty"`
 }
 
 func (a *app) devicesCommand() *cobra.Command {
@@ -40,13 +52,17 @@ func (a *app) devicesCommand() *cobra.Command {
 		Use: "devices [NAME]", Short: "List, add and remove the devices that read an identity's mail", Long: devicesHelp,
 		Args: cobra.MaximumNArgs(1),
 		Example: "  lanternet devices bob\n  lanternet devices bob --add 5f1c9a07d2e4b638 --name laptop\n" +
-			"  lanternet devices bob --remove 5f1c9a07d2e4b638",
+			"  lanternet devices bob --remove 5f1c9a07d2e4b638\n" +
+			"  lanternet devices firm --grant lnt1... --name laptop\n  lanternet devices laptop --join lng1...",
 	}
 	d := &devicesRun{home: a.newHome(cmd)}
 	d.nodeFlags(cmd)
 	f := cmd.Flags()
 	f.Func("add", "keep mail for the device with this `key`", appendKey(&d.add))
 	f.Func("remove", "keep no more mail for the device with this `key`; may be repeated", appendKey(&d.remove))
+	f.StringVar(&d.grantee, "grant", "", "add the device for which keygen has printed this `key`, and print its grant")
+	f.TextVar(&d.joined, "join", mail.Grant{}, "have this key act for the identity that has given it this `grant`")
+	f.BoolVar(&d.unlock, "unlock", false, "let the devices that have keys of their own open all the mail that waits")
 	f.StringVar(&d.name, "name", "", "what to call the device that is added; the identity's section can read it")
 	f.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for the section")
 	cmd.ValidArgsFunction = d.completeName
@@ -72,8 +88,14 @@ func (d *devicesRun) run(ctx context.Context, name string) (err error) {
 	if err := d.mustExist(name); err != nil {
 		return err
 	}
-	if len(d.add) > 1 || d.name != "" && len(d.add) == 0 {
-		return fail(exitUsage, errors.New("--add takes one device, and --name names that"), "give --add once")
+	added := len(d.add) + min(len(d.grantee), 1)
+	switch {
+	case added > 1 || d.name != "" && added == 0:
+		return fail(exitUsage, errors.New("--add or --grant takes one device, and --name names that"), "give --add or --grant once")
+	case !d.joined.IsZero() && (added+len(d.remove) > 0 || d.unlock):
+		return fail(exitUsage, errors.New("--join is for the device, and the other flags for the identity's key"), "give --join alone")
+	case !d.joined.IsZero():
+		return d.join(name)
 	}
 	c, err := d.open(ctx, name, "mailbox", client.Config{})
 	if err != nil {
@@ -83,7 +105,14 @@ func (d *devicesRun) run(ctx context.Context, name string) (err error) {
 	if err := d.connect(ctx, c); err != nil {
 		return err
 	}
-	switch err := d.change(ctx, c); {
+	var result devicesResult
+	before, err := d.change(ctx, c)
+	if err == nil {
+		err = d.changeKeys(ctx, c, &result)
+	}
+	switch _, explained := errors.AsType[*failure](err); {
+	case explained:
+		return err
 	case errors.Is(err, client.ErrDeviceEdit):
 		return fail(exitUsage, err, "see the list with `lanternet devices %s`", name)
 	case err != nil:
@@ -93,17 +122,34 @@ func (d *devicesRun) run(ctx context.Context, name string) (err error) {
 	if err != nil {
 		return err
 	}
-	return d.print(devicesResult{append([]mail.ListedDevice{}, devices...)}, func(w io.Writer) { showDevices(w, devices) })
+	result.Devices = append([]mail.ListedDevice{}, devices...)
+	d.warnOfSharedKeys(before, devices)
+	return d.print(result, func(w io.Writer) {
+		if d.unlock {
+			d.progress("unlocked %d messages", *result.Unlocked)
+		}
+		if result.Grant.IsZero() {
+			showDevices(w, devices)
+			return
+		}
+		d.progress("on the device, run `lanternet devices NAME --join` with this grant:")
+		fmt.Fprintln(w, result.Grant)
+	})
 }
 
-func (d *devicesRun) change(ctx context.Context, c *client.Client) error {
-	if len(d.add) > 0 {
-		return c.AddDevice(ctx, d.add[0], d.name, d.remove...)
-	}
+// change adds and removes. If it removes any, it returns the devices as they were.
+func (d *devicesRun) change(ctx context.Context, c *client.Client) (before []mail.ListedDevice, err error) {
 	if len(d.remove) > 0 {
-		return c.RemoveDevice(ctx, d.remove...)
+		before, err = c.Devices(ctx)
 	}
-	return nil
+	switch {
+	case err != nil:
+	case len(d.add) > 0:
+		err = c.AddDevice(ctx, d.add[0], d.name, d.remove...)
+	case len(d.remove) > 0:
+		err = c.RemoveDevice(ctx, d.remove...)
+	}
+	return before, err
 }
 
 func showDevices(w io.Writer, devices []mail.ListedDevice) {

@@ -64,13 +64,13 @@ func (g *gatewayRun) configureOthers(config *gateway.Config, name string) error 
 	if err != nil {
 		return fail(exitUsage, fmt.Errorf("--others: %w", err), "give each identity a line with its name and a token")
 	}
-	names := map[client.Identity]string{client.IdentityOf(config.Client.Secret): name}
+	names := map[client.Identity]string{config.Client.Identity(): name}
 	for _, o := range others {
 		own, err := g.clientConfig(o.name, "gateway", client.Config{Network: config.Client.Network})
 		if err != nil {
 			return err
 		}
-		identity := client.IdentityOf(own.Secret)
+		identity := own.Identity()
 		if first, taken := names[identity]; taken {
 			return fail(exitUsage, fmt.Errorf("--others: %s and %s are one identity", first, o.name), "list it only once")
 		}

@@ -232,7 +232,7 @@ func (r *round) follow(ctx context.Context, m *client.Sending, result *copyResul
 	switch {
 	case err == nil:
 		return
-	case errors.Is(err, mail.ErrConflict):
+	case errors.Is(err, mail.ErrConflict), errors.Is(err, mail.ErrRemoved):
 		result.Stage = string(client.StateUnknown)
 	case errors.Is(err, mail.ErrSignature), errors.Is(err, mail.ErrTooLarge):
 		result.Stage = string(client.StateRefused)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // The client saves each message and holds it, and the gateway lets it go once the log has granted it its key. So
@@ -18,6 +19,7 @@ type keyView struct {
 	scope      string // of its keys in that keeper's log
 	journal    *journal
 	client     *client.Client
+	signer     mail.Stream // has the client's key and grant
 	reconciler *reconciler
 	salvages   bool                        // see client.Config.Salvage
 	reread     func(context.Context) error // is awaitReading, unless a test has no network
@@ -26,6 +28,9 @@ type keyView struct {
 
 func newKeyView(config *Config, j *journal) *keyView {
 	v := &keyView{journal: j, salvages: config.Client.Salvage}
+	if own := &config.Client; own.Secret != nil {
+		v.signer = mail.Stream{Sender: own.Secret.Public(), Grant: own.Grant}
+	}
 	if config.sharesLog() {
 		v.keeper, v.scope = config.host.keys.keeper, scopeOf(client.IdentityOf(config.Client.Secret))
 	} else {

@@ -30,7 +30,7 @@ type confirmer struct {
 func (g *Gateway) startConfirmer() error {
 	main := &g.config.Client
 	dir := filepath.Join(main.Dir, "confirmations")
-	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Log: main.Log,
+	g.confirmer.config = client.Config{Network: main.Network, Secret: main.Secret, Grant: main.Grant, Log: main.Log,
 		Beside: g.client, Dir: dir, DB: g.journal.db.Lend(), Slot: 1, FilesOnDisk: true, Keep: client.Keep{For: client.Never}}
 	g.confirmer.all, g.confirmer.opened = g.config.ConfirmAll, make(chan struct{})
 	hasRun, err := g.journal.hasConfirmer()

@@ -29,12 +29,12 @@ type logName struct {
 
 // search looks for the log's identity for some tenths of a second, and returns it if it is found.
 // That takes about four searches.
-func (n *logName) search(owner *quorum.Secret) *quorum.Secret {
+func (n *logName) search(owner *client.Config) *quorum.Secret {
 	return n.searchAmong(owner, 1<<sharedBits/4)
 }
 
-func (n *logName) searchAmong(owner *quorum.Secret, tries uint64) *quorum.Secret {
-	seed, near := owner.Seed(), client.IdentityOf(owner).Address().Prefix(sharedBits)
+func (n *logName) searchAmong(owner *client.Config, tries uint64) *quorum.Secret {
+	seed, near := owner.Secret.Seed(), owner.Identity().Address().Prefix(sharedBits)
 	mac := hmac.New(sha256.New, seed[:])
 	for end := n.Try + tries; n.Try < end; n.Try++ {
 		mac.Reset()
@@ -92,7 +92,7 @@ var searching = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
 // findLog returns the log's identity. One that was found before does not wait behind searches.
 func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Secret, err error) {
-	if secret := name.searchAmong(g.config.Client.Secret, 1); secret != nil {
+	if secret := name.searchAmong(&g.config.Client, 1); secret != nil {
 		return secret, nil
 	}
 	select {
@@ -102,7 +102,7 @@ func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Sec
 		return nil, context.Cause(ctx)
 	}
 	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
-		secret = name.search(g.config.Client.Secret)
+		secret = name.search(&g.config.Client)
 		if err := cmp.Or(g.journal.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
 			return nil, err
 		}

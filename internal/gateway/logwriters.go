@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -42,7 +43,7 @@ func (m *logMailbox) freeWriter() (int, error) {
 func (m *logMailbox) hasWritten(writer int) bool {
 	sender := m.writers[writer].Identity()
 	for stream := range m.heads {
-		if client.Identity(stream.Sender) == sender {
+		if client.Identity(stream.From()) == sender {
 			return true
 		}
 	}
@@ -66,15 +67,18 @@ func (m *logMailbox) isWriter(sender client.Identity) bool {
 type logWriter struct {
 	config *client.Config // of the log's identity
 	secret func() *quorum.Secret
+	grant  mail.Grant // if the secret is a device's
 	client *client.Client
 }
 
-func (w *logWriter) Identity() client.Identity { return client.IdentityOf(w.secret()) }
+func (w *logWriter) Identity() client.Identity {
+	return client.Identity(w.grant.For(w.secret().Public()))
+}
 
 func (w *logWriter) open() (err error) {
 	if w.client == nil {
 		config := *w.config
-		config.Secret = w.secret()
+		config.Secret, config.Grant = w.secret(), w.grant
 		w.client, err = client.Open(config)
 	}
 	return err
@@ -103,6 +107,7 @@ func newLogWriters(config, owner *client.Config) *logWriters {
 	spare.Beside, spare.Nodes, spare.Via, spare.Transport = nil, owner.Nodes, owner.Via, owner.Transport
 	spare.Keys, spare.Censuses, spare.Walk = owner.Keys, owner.Censuses, owner.Walk
 	writers, main := new(logWriters), [mainWriters]*quorum.Secret{config.Secret, owner.Secret}
+	writers[1].grant = owner.Grant
 	for i := range writers {
 		writers[i].config = config
 		if i >= mainWriters {

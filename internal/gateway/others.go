@@ -79,7 +79,7 @@ func (s *others) open(o *other) (http.Handler, error) {
 	}
 	config := Config{Client: o.Client, Token: o.Token, KeyLog: o.KeyLog, ConfirmAll: s.main.config.ConfirmAll, host: s.main}
 	config.Client.Transport = s.main.config.Client.Transport
-	config.Client.Log = s.main.log.With("identity", client.IdentityOf(o.Client.Secret))
+	config.Client.Log = s.main.log.With("identity", o.Client.Identity())
 	g, err := Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("the identity's state does not open: %w", err)

@@ -69,8 +69,8 @@ func (v *keyView) recoverReceipt(ctx context.Context, key string) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
-	sender := quorum.PublicKey(v.client.Identity())
-	stream := mail.Stream{Sender: sender, Recipient: client.Identity(e.To).Address(), Nonce: e.Place.Stream}
+	stream := v.signer
+	stream.Recipient, stream.Nonce = client.Identity(e.To).Address(), e.Place.Stream
 	delivery, none := v.client.ReceiptFrom(asking, stream, e.Place.Position.Number)
 	if none != nil {
 		return context.Cause(ctx)

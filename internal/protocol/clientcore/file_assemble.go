@@ -224,7 +224,7 @@ func (a *assembler) add(l *Letter, part *mail.Part) error {
 	if err := f.content.Add(part.Bytes); err != nil {
 		return err
 	}
-	a.host.Receiving(stream.Sender, f.envelope, min(int64(f.next())*mail.PartSize, l.Envelope.Size))
+	a.host.Receiving(stream.From(), f.envelope, min(int64(f.next())*mail.PartSize, l.Envelope.Size))
 	f.last = l.Position
 	if f.next() < l.Envelope.Parts() {
 		return a.rejoin(l, stream)

@@ -26,6 +26,7 @@ const (
 
 var (
 	errFewListings = errors.New("too few members of the section have answered")
+	errRemoved     = fmt.Errorf("%w: %w", ErrUnlisted, mail.ErrRemoved)
 	errDisagree    = errors.New("they do not agree")
 )
 
@@ -99,7 +100,7 @@ func (p *poll) stepEnded(at quorum.PublicKey, enough bool, err error) {
 	case len(p.removed) >= p.key.Roster.Witnesses():
 		p.m.timers.Stop(&p.alarm)
 		p.m.end(&p.task.scope)
-		p.end(mail.ErrRemoved)
+		p.end(errRemoved)
 	case enough:
 		p.m.timers.Stop(&p.alarm)
 		p.m.end(&p.task.scope)

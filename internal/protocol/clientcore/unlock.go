@@ -78,7 +78,7 @@ type unlocker struct {
 	owner    *Identity
 	identity Identity
 	to       address.Address
-	stream   *Stream      // nil until the first, and after a failure
+	stream   *Stream // nil until the first, and after a failure
 	owed     []owedUnlock
 	signed   int // so many of those are the stream's queue
 	serial   uint64

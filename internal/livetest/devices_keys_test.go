@@ -1,0 +1,185 @@
+package livetest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
+)
+
+// grant makes a device with a key of its own, as the guide does.
+func (l *live) grant(identity, device string) {
+	key, _ := l.lanternet(0, "", "keygen", device)
+	grant, _ := l.lanternet(0, "", "devices", identity, "--grant", strings.TrimSpace(key), "--name", device)
+	l.lanternet(0, "", "devices", device, "--join", grant)
+}
+
+func (l *live) revoke(identity, name string) {
+	for _, device := range l.devices(identity) {
+		if device.Name == name {
+			l.lanternet(0, "", "devices", identity, "--remove", device.Key.String())
+		}
+	}
+}
+
+func aDeviceIsRevoked(l *live) {
+	l.name("me", "00")
+	firm := client.IdentityOf(l.name("firm", "11"))
+	l.lanternet(0, "", "send", "firm", "before any device")
+	l.grant("firm", "laptop")
+	l.grant("firm", "desk")
+	l.lanternet(0, "", "send", "firm", ", and after")
+	l.drains(0, "before any device, and after", "laptop")
+	l.drains(0, "", "laptop")
+	if out, _ := l.lanternet(0, "", "keygen", "laptop"); strings.TrimSpace(out) != firm.String() {
+		l.Fatalf("the laptop's address is %s", out)
+	}
+
+	receipt := filepath.Join(l.dir, "from-laptop.receipt")
+	l.lanternet(0, "", "send", "me", "from the laptop", "--as", "laptop", "--receipt", receipt)
+	out, _ := l.lanternet(0, "", "recv", "--drain", "--json")
+	l.contains(out, firm.String())
+	l.lanternet(2, "", "devices", "laptop", "--remove", l.devices("laptop")[0].Key.String())
+
+	l.revoke("firm", "laptop")
+	content := l.randomFile("large", 1<<20)
+	l.lanternet(0, "", "send", "firm", "--file", filepath.Join(l.dir, "large"))
+	for _, refused := range [][]string{
+		{"send", "me", "as the firm", "--as", "laptop"},
+		{"send", "me", "again", "--as", "laptop"},
+		{"recv", "laptop", "--drain"},
+		{"recv", "laptop", "--drain", "--keep"},
+		{"mailbox", "laptop", "--discard", "me"},
+		{"mailbox", "laptop", "--block", "me"},
+	} {
+		cmd := l.command("lanternet", refused...)
+		output, err := cmd.CombinedOutput()
+		if err == nil || !bytes.Contains(output, []byte("has been removed")) {
+			l.Fatalf("%v ends with %v: %s", refused, err, output)
+		}
+	}
+	l.drains(0, "", "me")
+	out, _ = l.lanternet(0, "", "verify", receipt)
+	l.contains(out, "firm")
+
+	l.lanternet(0, "", "recv", "desk", "--count", "2")
+	into := filepath.Join(l.dir, "files")
+	l.lanternet(0, "", "recv", "desk", "--drain", "--dir", into)
+	names, _ := filepath.Glob(filepath.Join(into, "*large*"))
+	if got, err := os.ReadFile(strings.Join(names, "")); err != nil || !bytes.Equal(got, content) {
+		l.Fatalf("the file is %v: %v", names, err)
+	}
+	l.awaitNoMail("desk")
+
+	l.lanternet(0, "", "send", "firm", "unwanted")
+	l.lanternet(0, "", "mailbox", "desk", "--block", "me")
+	l.lanternet(0, "", "mailbox", "desk", "--reset", "me")
+	l.listed("desk", "no mail is waiting\n")
+}
+
+// awaitNoMail allows for the round that follows the last device's acknowledgement.
+func (l *live) awaitNoMail(name string) {
+	for out := ""; out != "no mail is waiting\n"; {
+		out, _ = l.lanternet(0, "", "mailbox", name)
+	}
+}
+
+func aGatewayIsRevoked(l *live) {
+	me := client.IdentityOf(l.name("me", "00"))
+	l.name("firm", "11")
+	l.grant("firm", "server")
+	g := l.gateway("server")
+	if answer := g.outcome("first", me, "from the server"); answer.State != "delivered" {
+		l.Fatalf("the gateway answers %+v", answer)
+	}
+	l.drains(0, "from the server", "me")
+	l.lanternet(0, "", "send", "firm", "for the server")
+	if event := g.firstEvent(); event.From != me {
+		l.Fatalf("the gateway has %+v", event)
+	}
+	l.revoke("firm", "server")
+	if answer := g.outcome("second", me, "too late"); !strings.Contains(answer.Reason, "has been removed") {
+		l.Fatalf("the removed gateway answers %+v", answer)
+	}
+	l.drains(0, "", "me")
+	g.kill()
+	g.start()
+	g.fetch(http.StatusConflict, http.MethodGet, "/v1/mail", "", nil)
+
+	// Its successor reads what it has left.
+	l.grant("firm", "successor")
+	l.drains(0, "for the server", "successor")
+}
+
+// A sender that stops after its receipt leaves a letter that only its next run, or the identity's key, unlocks.
+func lockedMailWaitsForItsKey(l *live) {
+	secret, key := l.name("firm", "11"), quorum.GenerateSecret()
+	owner := l.open(client.Config{Secret: secret})
+	keys, sender := client.DeviceKeysOf(owner), l.open(client.Config{})
+	send := func(text string) {
+		sending, err := sender.Send(l.ctx, owner.Identity(), []byte(text))
+		l.check(err)
+		_, err = sending.Delivered(l.ctx)
+		l.check(err)
+	}
+	send("1")
+	grant, err := keys.Grant(l.ctx, client.IdentityOf(key), "")
+	l.check(err)
+	send("2")
+
+	device := l.open(client.Config{Secret: key, Grant: grant})
+	drain := func() (texts string, failure error) {
+		for letter, err := range device.Drain(l.ctx) {
+			if failure = err; err == nil {
+				texts += string(letter.Payload)
+				l.check(device.Ack(letter))
+			}
+		}
+		return texts, failure
+	}
+	texts, err := drain()
+	if locked, ok := errors.AsType[*client.LockedError](err); !ok || texts != "" || locked.Streams[0].From() != quorum.PublicKey(sender.Identity()) {
+		l.Fatalf("the drain gives %q, and ends with %v", texts, err)
+	}
+	count, err := keys.Unlock(l.ctx)
+	l.check(err)
+	if texts, err = drain(); texts != "12" || err != nil || count != 2 {
+		l.Fatalf("after %d were unlocked, the drain gives %q and ends with %v", count, texts, err)
+	}
+	l.check(device.Flush(l.ctx))
+	if missed, err := device.Missed(l.ctx); missed > 0 || err != nil {
+		l.Fatalf("it has missed %d: %v", missed, err)
+	}
+	l.awaitNoMail("firm")
+
+	// The acknowledgement of one device's letter covers another's.
+	other := quorum.GenerateSecret()
+	second, err := keys.Grant(l.ctx, client.IdentityOf(other), "")
+	l.check(err)
+	for i, c := range []*client.Client{device, l.open(client.Config{Secret: other, Grant: second})} {
+		sending, err := c.Send(l.ctx, sender.Identity(), fmt.Append(nil, i))
+		l.check(err)
+		_, err = sending.Delivered(l.ctx)
+		l.check(err)
+	}
+	var last client.Letter
+	for letter, err := range sender.Drain(l.ctx) {
+		l.check(err)
+		last = letter
+	}
+	l.check(errors.Join(sender.Ack(last), sender.Flush(l.ctx)))
+	if box, err := sender.Mailbox(l.ctx); len(box.Unread) > 0 || err != nil {
+		l.Fatalf("%+v is left: %v", box, err)
+	}
+	l.check(owner.RemoveDevice(l.ctx, device.DeviceKey()))
+	if _, err := drain(); !errors.Is(err, mail.ErrRemoved) {
+		l.Fatalf("a removed device's drain ends with %v", err)
+	}
+}
