@@ -51,7 +51,7 @@ func simCommand() *cobra.Command {
 					return fmt.Errorf("--seeds %s: want a range such as 1-100", seeds)
 				}
 			}
-			draw.Users = draw.Users || draw.Jobs
+			draw.Users = draw.Users || draw.Jobs || draw.Devices
 			known := sim.Faults()
 			if draw.Overload {
 				known = sim.Triggers()
@@ -94,6 +94,7 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&draw.Register, "register", false, "keep the register; a seed then has no operator, and the further faults "+
 		strings.Join(sim.Disasters(), ", "))
 	flags.BoolVar(&draw.Jobs, "jobs", false, "like --users, but the clients send jobs to a work queue")
+	flags.BoolVar(&draw.Devices, "devices", false, "like --users, but an identity grants and removes devices, and the removed ones go on")
 	flags.BoolVar(&draw.Users, "users", false, "draw clients with devices, files, rules and stamps, and the faults "+
 		strings.Join(sim.ClientFaults(), ", "))
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds to run at a time")

@@ -67,7 +67,7 @@ func aDeviceIsRevoked(l *live) {
 	}
 	l.drains(0, "", "me")
 	out, _ = l.lanternet(0, "", "verify", receipt)
-	l.contains(out, "firm")
+	l.contains(out, firm.String())
 
 	l.lanternet(0, "", "recv", "desk", "--count", "2")
 	into := filepath.Join(l.dir, "files")

@@ -267,6 +267,7 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 		p.siege = drawTricks(d, draw.Only)
 	}
 	disastrous, share := drawn(disasterName, [4]float64{3: 1}[seed%4]), pick(d, []float64{0.1, 0.2, 0.4})
+	disastrous = disastrous && !draw.Devices
 	for i, f := range slices.Concat(attacks(), faults()) {
 		if i < len(attacks()) {
 			f.weight /= 3
@@ -290,7 +291,7 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 		times(f.most, func() { f.do(&w.mixer, p.span-w.now) })
 	}
 	for _, f := range clientFaults() {
-		if drawn(f.name, 0.6) {
+		if drawn(f.name, 0.6) && !draw.Devices {
 			description += ", " + f.name
 			times(f.most, func() {
 				device := pick(us.dice, us.devices())
@@ -310,10 +311,16 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 	settle, keys := us.settle, &keyLogCopies{w: w, dice: newDice(seed, 12)}
 	if draw.Jobs {
 		settle = us.hire(pick(d, []float64{1, 3}), p.span).settle
+	} else if draw.Devices {
+		settle = us.found(pick(d, []float64{1, 3}), p.span, func() {
+			if len(p.mix) > 0 && w.now < p.span {
+				pick(us.dice, p.mix).do(&w.mixer, p.span-w.now)
+			}
+		}).settle
 	} else {
 		us.live(2+d.IntN(3), pick(d, []float64{3, 6, 12}), pick(d, []int{100_000, 400_000, 2 << 20}), p.span)
 	}
-	if seed%4 == 1 && !disastrous && !draw.Jobs {
+	if seed%4 == 1 && !disastrous && !draw.Jobs && !draw.Devices {
 		keys.start(p.span)
 	}
 	w.Run(p.span)

@@ -66,6 +66,18 @@ func TestSeedsOfJobs(t *testing.T) {
 	}
 }
 
+func TestSeedsOfDevices(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 12; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := Random(seed, Draw{Users: true, Devices: true}); result.Violation != nil {
+				t.Fatalf("%v\n%s", result.Violation, result.Mix)
+			}
+		})
+	}
+}
+
 // A restore of every disk loses a device's addition, which is mail like any other (KN7). Later mail is then not kept
 // for that device. The device must be told both that it was not listed, and what it has missed.
 func TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed(t *testing.T) {
