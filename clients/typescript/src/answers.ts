@@ -1,5 +1,6 @@
 import { Deadline } from "./patience.js";
 import type { Mail } from "./received.js";
+import { fromOf } from "./signer.js";
 import { Queue } from "./store.js";
 import type { Hex } from "./wire.js";
 
@@ -69,7 +70,7 @@ export class Answers {
   /** Takes a letter, if it is an answer. */
   add(letter: Mail): void {
     if (!letter.envelope?.answers || letter.incomplete) return;
-    const asked = question(letter.place.stream.sender, letter.envelope.answers, letter.confirmation !== undefined);
+    const asked = question(fromOf(letter.place.stream.sender), letter.envelope.answers, letter.confirmation !== undefined);
     if (this.letters.has(asked)) return;
     for (const waiter of this.waiters.get(asked) ?? []) waiter.resolve(letter);
     this.letters.set(asked, letter);

@@ -9,6 +9,7 @@ import {
 import { type Place, type Position, streamID } from "./mail.js";
 import type { Mail } from "./received.js";
 import { isSequel, originalOf } from "./sequel.js";
+import { fromOf } from "./signer.js";
 import { Spool, Spooled } from "./spool.js";
 import { decode, encode, type Hex } from "./wire.js";
 
@@ -182,7 +183,7 @@ export class Assembler {
     if (envelope?.type !== confirmationType) return undefined;
     try {
       const confirmation = decode(Confirmation, data);
-      const sound = confirmation.recipient === place.stream.sender &&
+      const sound = confirmation.recipient === fromOf(place.stream.sender) &&
         confirms(this.network, confirmation, envelope.answers);
       return sound ? confirmation : undefined;
     } catch {

@@ -9,6 +9,7 @@ import type { ReceiveOptions } from "./inbox.js";
 import { Deadline } from "./patience.js";
 import type { Posts } from "./posts.js";
 import type { Mail } from "./received.js";
+import { fromOf } from "./signer.js";
 import { Queue } from "./store.js";
 import { type Hex, utf8 } from "./wire.js";
 
@@ -152,7 +153,7 @@ export class DeadList {
     const [reader, reading, over] = [await this.open(), new Reading(), new Deadline(Infinity, signal)];
     try {
       for await (const mail of reader.receive({ untilEmpty: true, signal: over.signal })) {
-        if (mail.place.stream.sender === this.owner.key) reading.add(mail);
+        if (fromOf(mail.place.stream.sender) === this.owner.key) reading.add(mail);
         else await mail.acknowledge(); // anyone can write there
       }
       return await use(reading, reader);

@@ -21,7 +21,7 @@ export function checkedName(name: string): string {
 }
 
 const decodeName = (data: Uint8Array) => new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(data);
-const Name = convert(bytes(maxName), (data) => checkedName(decodeName(data)), (name) => utf8(checkedName(name)));
+export const Name = convert(bytes(maxName), (data) => checkedName(decodeName(data)), (name) => utf8(checkedName(name)));
 
 /** The kinds of rule. Their numbers go on from those of a Rule's `block`. */
 export const [listed, joining, welcomed, closed] = [2, 3, 4, 5];
@@ -36,7 +36,8 @@ function checkedRule(rule: Decoded<typeof AnyRule>) {
 }
 
 export const DeviceRule = convert(AnyRule, checkedRule, checkedRule);
-export type DeviceRule = Decoded<typeof DeviceRule>;
+/** One with `ownKey` stands for a line in a list of keys, and is never encoded. */
+export type DeviceRule = Decoded<typeof DeviceRule> & { ownKey?: boolean };
 
 /** One reader for which an identity's mail is kept. */
 export interface ListedDevice {
@@ -47,6 +48,8 @@ export interface ListedDevice {
   number: number;
   /** No other device has read since this one was added, so one that was running may not have heard of it. */
   joining: boolean;
+  /** It has a key of its own, and so is shut out once it is removed. This is left out otherwise. */
+  ownKey?: boolean;
 }
 
 export interface DeviceList {
@@ -64,11 +67,11 @@ export function listDevices(network: Hex, all: DeviceRule[]): DeviceList {
   const shut = new Set(rules.filter(({ kind }) => kind === closed).map(({ number }) => number));
   const byKey = new Map<Hex, ListedDevice>();
   let reserved = 0;
-  for (const { kind, key, name, number, of } of rules) {
+  for (const { kind, key, name, number, of, ownKey } of rules) {
     if (kind === welcomed && byKey.has(key)) byKey.get(key)!.joining = false;
     if (kind === welcomed) continue;
     reserved = Math.max(reserved, of);
-    if (kind !== closed && !byKey.has(key)) byKey.set(key, { key, name, number, joining: kind === joining });
+    if (kind !== closed && !byKey.has(key)) byKey.set(key, { key, name, number, joining: kind === joining, ...(ownKey && { ownKey }) });
   }
   const devices = [...byKey.values()];
   const holders = (number: number) => devices.filter((device) => device.number === number).length;

@@ -126,6 +126,7 @@ function findAll(list: DeviceList, keys: Hex[]): ListedDevice[] {
   return [...new Set(keys)].map((key) => {
     const device = find(list, key);
     must(device, `${key} is not listed`);
+    must(!device.ownKey, `${key} has a key of its own: remove it with lanternet devices --remove`);
     return device;
   });
 }

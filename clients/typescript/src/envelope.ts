@@ -1,7 +1,7 @@
 // Envelopes, the parts of files, and confirmations: docs/api.md, section 7.
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import { signedBy } from "./quorum.js";
+import { fromOf, isPlain, signedFor, Signer, termsOf } from "./signer.js";
 import {
   atMost, bool, bytes, type Codec, convert, decode, type Decoded, digest, encode, Hash, type Hex, lastTime, must,
   optional, Signature, struct, time, utf8, zeros,
@@ -143,8 +143,23 @@ export function parsePart(plaintext: Uint8Array): Part | undefined {
 export const confirmationType = "application/vnd.lanternet.confirmation";
 
 /** A recipient's own word that it has had a letter, whole. The time is on its clock, in milliseconds since 1970. */
-export const Confirmation = struct({ letter: Hash, recipient: Hash, time, signature: Signature });
-export type Confirmation = Decoded<typeof Confirmation>;
+export interface Confirmation {
+  letter: Hex;
+  recipient: Hex;
+  /** Is left out unless one of the recipient's devices has signed with a key of its own. */
+  signer?: Hex;
+  time: number;
+  signature: Hex;
+}
+
+export const Confirmation: Codec<Confirmation> = convert(
+  struct({ letter: Hash, signer: Signer, time, signature: Signature }),
+  ({ signer, ...rest }): Confirmation => {
+    must(!termsOf(signer).special, "a signer has the wrong form");
+    return { ...rest, recipient: fromOf(signer), ...(!isPlain(signer) && { signer }) };
+  },
+  (confirmation) => ({ ...confirmation, signer: confirmation.signer ?? confirmation.recipient }),
+);
 
 export function confirmationDigest(network: Hex, confirmed: { letter: Hex; time: number }): Hex {
   return digest(network, "confirmation", struct({ letter: Hash, time }), confirmed);
@@ -152,6 +167,7 @@ export function confirmationDigest(network: Hex, confirmed: { letter: Hex; time:
 
 /** Whether a confirmation is for a letter, and is signed by the recipient that it names. */
 export function confirms(network: Hex, confirmation: Confirmation, letter: Hex | undefined): boolean {
-  const { recipient, signature } = confirmation;
-  return confirmation.letter === letter && signedBy(recipient, confirmationDigest(network, confirmation), signature);
+  const { recipient, signer = recipient, signature } = confirmation;
+  const named = confirmation.letter === letter && fromOf(signer) === recipient;
+  return named && signedFor(network, signer, confirmationDigest(network, confirmation), signature);
 }

@@ -20,6 +20,7 @@ const migrations: Migration[] = [
   migrateFiles, // format 6 adds the hashes of a file's pieces
   () => {}, // format 7 adds groups to envelopes, which an earlier client cannot decode, and a work queue's records
   migrateNotes, // format 8 adds the records of sent letters
+  () => {}, // format 9 adds unlocks, and what a message needs for one
 ];
 
 /** A record's new value in hexadecimal, or null if it is deleted. */

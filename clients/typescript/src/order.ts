@@ -8,6 +8,7 @@ import type { Deadline } from "./patience.js";
 import type { Mail } from "./received.js";
 import { Screen } from "./rules.js";
 import { isSequel } from "./sequel.js";
+import { fromOf, unlocks } from "./signer.js";
 import { differs, type Trailed, trailTo } from "./trail.js";
 import { baseOf, Turns } from "./turns.js";
 import type { Hex } from "./wire.js";
@@ -156,7 +157,7 @@ export class Order {
 
   /** Starts over if mail of some senders may be in hand, in any streams but those that have just been asked about. */
   startOverFor(senders: Hex[], asked: Hex[] = []): void {
-    const isOther = (id: Hex) => senders.some((sender) => id.startsWith(sender)) && !asked.includes(id);
+    const isOther = (id: Hex) => senders.some((sender) => id.startsWith(fromOf(sender))) && !asked.includes(id);
     if (senders.length > 0 && [...this.recalled.keys()].some(isOther)) this.startOver();
   }
 
@@ -508,7 +509,7 @@ export class Order {
     if (this.salts.has(mail)) this.midFile.set(id, this.salts.get(mail)!);
     else this.midFile.delete(id);
     this.moveTo(id, position);
-    this.handed.note(mail.place);
+    if (!unlocks(stream)) this.handed.note(mail.place);
     return handed;
   }
 

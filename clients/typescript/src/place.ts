@@ -1,6 +1,7 @@
 // The names of streams, and the positions in them: docs/protocol.md, section 8.
 
 import { hex } from "@scure/base";
+import { Signer } from "./signer.js";
 import { type Codec, type Decoded, encode, fixed, Hash, type Hex, must, struct, uint } from "./wire.js";
 
 export const sequelMark = "ff73657175656cff";
@@ -18,7 +19,8 @@ export const Nonce: Codec<Hex> = {
   write: (to, nonce) => (nonce.startsWith(sequelMark) ? to.append(hex.decode(nonce)) : Short.write(to, nonce)),
 };
 
-export const Stream = struct({ sender: Hash, recipient: Hash, nonce: Nonce });
+/** Its `sender` is a signer. That is the key of the sending identity, unless a device has signed with a key of its own. */
+export const Stream = struct({ sender: Signer, recipient: Hash, nonce: Nonce });
 export type Stream = Decoded<typeof Stream>;
 
 export const Position = struct({ number: uint, hash: Hash });

@@ -3,6 +3,7 @@
 import { formatIdentity } from "./identity.js";
 import { type Place, type Position, Stream, streamID, type Word } from "./mail.js";
 import { quorum, witnesses } from "./quorum.js";
+import { fromOf } from "./signer.js";
 import { Queue, recordsOf, type Store } from "./store.js";
 import type { Verifier } from "./verifier.js";
 import { decode, encode, type Hex, struct, time } from "./wire.js";
@@ -25,7 +26,7 @@ export class RollbackError extends Error {
   ) {
     const which = `messages ${first} to ${last} of stream ${stream.nonce}`;
     const loss = incoming
-      ? `it lacks ${which} from ${formatIdentity(stream.sender)}, so other mail from that time may be lost unread`
+      ? `it lacks ${which} from ${formatIdentity(fromOf(stream.sender))}, so other mail from that time may be lost unread`
       : `${which} to address ${stream.recipient} may be lost, in spite of any receipt, and so may all other mail from that time`;
     super(`the ${atRecipient ? "recipient's " : ""}section has been rolled back: ${loss}`);
   }

@@ -7,7 +7,7 @@ import { backOff } from "./patience.js";
 import type { Section } from "./section.js";
 import { type Ending, Serial, type State } from "./sent.js";
 import { sortable, type Store } from "./store.js";
-import { type Codec, convert, type Decoded, encode, Hash, type Hex, optional, struct, utf8 } from "./wire.js";
+import { atMost, type Codec, type Decoded, encode, Hash, type Hex, optional, struct, utf8 } from "./wire.js";
 
 /** Says that a message was neither saved nor sent, and never will be. So its content may be sent again. */
 export class NotSavedError extends Error {
@@ -33,12 +33,13 @@ export type Note = Decoded<typeof Note>;
 
 /** Returns the outcome of a letter that has no receipt. */
 export function failureOf({ serial, to, envelope }: Note, address: Hex, error: unknown, state?: State): Ending {
-  const final = error instanceof RefusedError && ["signature", "too large"].includes(error.reason);
+  const final = error instanceof RefusedError && ["signature", "too large", "removed"].includes(error.reason);
   const reason = utf8(state ? "" : error instanceof Error ? error.message : String(error));
   return { serial, to, envelope, address, reason, opening: undefined, state: state ?? (final ? "refused" : "unknown") };
 }
 
-export type Noted = Message & { note?: Note };
+/** Its `secret` is HPKE's randomness, with which it can be unlocked. */
+export type Noted = Message & { note?: Note; secret?: Hex };
 
 /** One or more, up to the end of the bytes. */
 export function several<T>(item: Codec<T>): Codec<T[]> {
@@ -52,12 +53,23 @@ export function several<T>(item: Codec<T>): Codec<T[]> {
   };
 }
 
+const [noteFollows, secretFollows] = [1, 2];
+const Follows = atMost(noteFollows + secretFollows);
+
 /** Consecutive messages of one stream, which were saved together. The record goes when the last of them does. */
-export const Saved: Codec<Noted[]> = several(convert(
-  struct({ message: Message, note: optional(Note) }),
-  ({ message, note }): Noted => ({ ...message, note }),
-  (message) => ({ message, note: message.note }),
-));
+export const Saved: Codec<Noted[]> = several({
+  read(from) {
+    const [message, flags] = [Message.read(from), Follows.read(from)];
+    const note = flags & noteFollows ? Note.read(from) : undefined;
+    return { ...message, note, ...(flags >= secretFollows && { secret: Hash.read(from) }) };
+  },
+  write(to, message: Noted) {
+    Message.write(to, message);
+    Follows.write(to, (message.note ? noteFollows : 0) + (message.secret ? secretFollows : 0));
+    if (message.note) Note.write(to, message.note);
+    if (message.secret) Hash.write(to, message.secret);
+  },
+});
 
 export function nameOf([first]: Message[]): string {
   return `message-${first!.stream.recipient}${first!.stream.nonce}-${sortable(first!.after.number)}`;

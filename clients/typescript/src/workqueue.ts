@@ -11,6 +11,7 @@ import type { Contents } from "./mailbox.js";
 import { Deadline, sleep } from "./patience.js";
 import type { Mail } from "./received.js";
 import type { Surroundings } from "./section.js";
+import { fromOf } from "./signer.js";
 import { Queue, type Store } from "./store.js";
 import { atMost, bytes, convert, decode, type Decoded, encode, Hash, type Hex, must, oneOf, struct, time, utf8 } from "./wire.js";
 
@@ -222,7 +223,7 @@ export class WorkQueue {
   }
 
   private async add(mail: Mail): Promise<void> {
-    const [job, { sender }] = [originalOf(mail), mail.place.stream];
+    const [job, sender] = [originalOf(mail), fromOf(mail.place.stream.sender)];
     const group = job.envelope?.group ?? "";
     const name = mail.proof === "section" && !mail.incomplete ? `job-${mail.id}` : undefined;
     const limit = name ? (this.options.attempts ?? (group ? groupAttempts : Infinity)) : Infinity;
