@@ -76,7 +76,7 @@ func (d DeadList) openReader() (*Client, error) {
 	}
 	config := Config{
 		Network: own.Network, Secret: mail.DeadListSecret(own.Secret), Reader: Sole, FilesOnDisk: own.FilesOnDisk,
-		Nodes: host.Nodes, Via: host.Via, Transport: d.c.driver.transport, Log: own.Log, deadListOf: d.c.Identity(),
+		Nodes: host.Nodes, Via: host.Via, Transport: d.c.driver.transport, Log: own.Log, deadListOf: new(d.c.Identity()),
 	}
 	if key, census := d.c.Home(); key != nil && key.Prefix.Contains(d.identity().Address()) {
 		config.Keys, config.Censuses = []*chain.Key{key}, []*chain.Census{census}

@@ -52,7 +52,7 @@ type DeviceKeys struct{ c *Client }
 func DeviceKeysOf(c *Client) DeviceKeys { return DeviceKeys{c} }
 
 // Grant lists the device that has a key, and returns that device's Config.Grant. A listed device gets the same again.
-// The section can read the name. Call Unlock afterwards, for the mail that came while no device had a key of its own.
+// The section can read the name. Call Unlock afterwards, or the device may be unable to open the mail that waits.
 func (k DeviceKeys) Grant(ctx context.Context, device Identity, name string) (grant mail.Grant, err error) {
 	t := k.c.newTask()
 	err = t.run(ctx, clientcore.GrantDevice{
@@ -112,22 +112,29 @@ func (c *Config) decrypt(own secrecy.Private, arrived *clientcore.Arrived) (payl
 }
 
 // endOnceUnlocked tells those who wait that a letter has ended. The driver's lock is held.
-func (sd *sender) endOnceUnlocked(s *Sending) {
+func (d *driver) endOnceUnlocked(c *Client, s *Sending) {
 	if s.unlock == 0 {
 		close(s.ended)
-	} else {
-		sd.locked = append(sd.locked, s)
+		return
 	}
+	if d.locked == nil {
+		d.locked = map[*Client][]*Sending{}
+	}
+	d.locked[c] = append(d.locked[c], s)
 }
 
-func (sd *sender) unlocked(r *clientcore.Unlocked) {
-	sd.locked = slices.DeleteFunc(sd.locked, func(l *Sending) bool {
+func (d *driver) unlocked(r *clientcore.Unlocked) {
+	c := r.Identity.Owner.(*Client)
+	left := slices.DeleteFunc(d.locked[c], func(l *Sending) bool {
 		done := l.unlock <= r.Unlock && l.delivery.Message.Stream.Recipient == r.Recipient
 		if done {
 			close(l.ended)
 		}
 		return done
 	})
+	if delete(d.locked, c); len(left) > 0 {
+		d.locked[c] = left
+	}
 }
 
 // checkState refuses the state of a key that has acted for another identity.

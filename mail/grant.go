@@ -13,13 +13,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// ErrRemoved refuses a device that its identity has removed. It matches ErrDevices.
-var ErrRemoved error = removedError{}
-
-type removedError struct{}
-
-func (removedError) Error() string { return "this device has been removed from its identity" }
-func (removedError) Unwrap() error { return ErrDevices }
+// ErrRemoved refuses a device that its identity has removed.
+var ErrRemoved = errors.New("this device has been removed from its identity")
 
 // Grant is an identity's word that a device's key may act for it, until a KeyList lacks that key.
 // The zero Grant goes with an identity's own key. A Grant takes one word of memory, since every Stream has one.

@@ -22,7 +22,7 @@ const (
 	// WrapBytes is what wrapping adds to some secrets.
 	WrapBytes = 32 + 16
 	// MaxKeyList bounds the bytes of an encoded KeyList.
-	MaxKeyList = 2560
+	MaxKeyList = 2634
 )
 
 // KeyList names the devices that have keys of their own. It is kept as a Rule is, and counts only if the identity's own

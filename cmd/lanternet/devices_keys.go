@@ -74,7 +74,8 @@ func (d *devicesRun) join(name string) error {
 	return d.print(result, func(w io.Writer) { fmt.Fprintf(w, "%s now acts as %v\n", name, identity) })
 }
 
-// changeKeys grants and unlocks. A device's first grant unlocks too, since mail may have come before there was a lock.
+// changeKeys grants and unlocks. A grant unlocks too, since the mail that waits may never have had an unlock, or may have
+// outlasted it.
 func (d *devicesRun) changeKeys(ctx context.Context, c *client.Client, result *devicesResult) error {
 	keys := client.DeviceKeysOf(c)
 	if d.grantee != "" {

@@ -71,7 +71,7 @@ func aDeviceIsRevoked(l *live) {
 
 	l.lanternet(0, "", "recv", "desk", "--count", "2")
 	into := filepath.Join(l.dir, "files")
-	l.lanternet(0, "", "recv", "desk", "--drain", "--dir", into)
+	l.lanternet(0, "", "recv", "desk", "--drain", "--into", into)
 	names, _ := filepath.Glob(filepath.Join(into, "*large*"))
 	if got, err := os.ReadFile(strings.Join(names, "")); err != nil || !bytes.Equal(got, content) {
 		l.Fatalf("the file is %v: %v", names, err)

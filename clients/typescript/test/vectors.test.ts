@@ -7,18 +7,23 @@ import * as chain from "../src/chain.js";
 import { absentHash, isGuess, liftAbove } from "../src/guess.js";
 import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.js";
 import { DeviceRule, listDevices } from "../src/devicelist.js";
+import { confirms, Confirmation } from "../src/envelope.js";
+import { checkRun } from "../src/inbox.js";
+import { KeyList, rulesOf } from "../src/keylist.js";
 import * as mail from "../src/mail.js";
 import { mergeMoves, Move, moveDigest, Moves } from "../src/move.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soonSignedBy, soundKey } from "../src/quorum.js";
 import { latest, Revision, revisionID } from "../src/revision.js";
+import { Grant } from "../src/signer.js";
+import { Unlock } from "../src/unlock.js";
 import { MissingError, Verifier } from "../src/verifier.js";
 import { bytes, type Codec, decode, digest, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../testdata/vectors/${name}.json`, import.meta.url), "utf8"));
 
-const codecs = { ...chain, ...mail, Busy, DeviceRule, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
+const codecs = { ...chain, ...mail, Busy, Confirmation, DeviceRule, Grant, KeyList, Unlock, uint, Prefix, Params, Revision, Census, Move, Moves, Roster, Certificate, URL: bytes(Infinity) } as unknown as Record<string, Codec<any>>;
 const read = ({ type, bytes }: { type: string; bytes: string }) => decode(codecs[type]!, hex.decode(bytes));
 
 describe("encoding", () => {
@@ -126,6 +131,38 @@ describe("encoding", () => {
 
   for (const { name, keys, digest, signature, valid } of golden.summed_signatures) {
     test(`signature under a plain sum: ${name}`, () => assert.equal(signedJointly(keys, digest, signature, undefined, "plain"), valid));
+  }
+});
+
+describe("devices with their own keys", () => {
+  const golden = vectors("devices");
+  const network: string = golden.network_id;
+  const passes = (check: () => unknown) => Promise.resolve().then(check).then(() => true, () => false);
+  const checks: Record<string, (value: any) => Promise<boolean>> = {
+    Ack: (ack) => passes(() => mail.checkAck(network, ack, ack.device)),
+    Confirmation: async (confirmation) => confirms(network, confirmation, confirmation.letter),
+    Message(message) {
+      const attestation = { claim: { stream: message.stream, position: mail.positionOf(network, message) } };
+      return passes(() => checkRun(network, { messages: [message], later: [], attestation } as any, mail.start));
+    },
+  };
+
+  for (const value of [...golden.values, ...golden.signed]) {
+    test(`${value.type}: ${value.name}`, async () => {
+      assert.equal(hex.encode(encode(codecs[value.type]!, read(value))), value.bytes);
+      if ("valid" in value) assert.equal(await checks[value.type]!(read(value)), value.valid);
+    });
+  }
+
+  for (const value of golden.malformed) {
+    test(`not a ${value.type}: ${value.name}`, () => assert.throws(() => read(value), InvalidError));
+  }
+
+  for (const { name, lists, places, version } of golden.lists) {
+    test(name, () => {
+      const list = listDevices(network, rulesOf(lists.map((bytes: string) => read({ type: "KeyList", bytes }))));
+      assert.deepEqual([list.devices.map(({ key }) => key), list.version], [places, version]);
+    });
   }
 });
 

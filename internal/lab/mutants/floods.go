@@ -89,7 +89,7 @@ func floodMutants() []mutant {
 		machines("FreshIdentitiesCannotKeep"), "strangers have opened",
 	}, {
 		"floods: anyone's rule for a mailbox", "mail/rule.go",
-		" && AddressOf(s.Sender) == s.Recipient", "",
+		" && s.Owner(Outbox) == s.Recipient", "",
 		machines("ABlockRefuses"), "the reader got|the friend",
 	}, {
 		"floods: a dead section uses up the entrance", "internal/protocol/allowance/allowance.go",
@@ -121,7 +121,7 @@ func floodMutants() []mutant {
 		suite{pkg: "./client", tests: "Devices/RunningReader"}, "FAIL",
 	}, {
 		"devices: a reader skips what another has acknowledged", "internal/protocol/clientcore/inbox.go",
-		"case ack.Device == device:", "case ack.Device == device || true:",
+		"case ack.Device == own.device:", "case ack.Device == own.device || true:",
 		suite{pkg: "./client", tests: "BadMembersCannotChange/skips_with_one"}, "FAIL",
 	}, {
 		"floods: a head that was discarded on a member's word excuses later mail", "internal/protocol/clientcore/inbox.go",

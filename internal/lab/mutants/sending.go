@@ -43,7 +43,7 @@ func sendingMutants() []mutant {
 		},
 		{
 			"sending: anyone is told where a message is",
-			"internal/protocol/outbox/receipt.go", "pass.Holder != name.Sender", "false",
+			"internal/protocol/outbox/receipt.go", "pass.Mailbox() != name.Owner(mail.Outbox)", "false",
 			suite{pkg: "./internal/protocol/core", tests: "OnlyTheSenderIsTold"}, "a stranger's",
 		},
 	}

@@ -112,7 +112,29 @@ func (f *firm) grant() {
 	}, func() {
 		f.w.note("device granted")
 		f.devices = append(f.devices, f.newParty(fmt.Sprint("device", len(f.devices)), *grant, secret))
+		lock := new(mail.Lock)
+		f.change(func(t *clientcore.Task, id *clientcore.Identity) clientcore.Input {
+			return clientcore.FindLock{Task: t, Identity: id, Lock: lock}
+		}, func() { f.unlock(*lock) })
 	})
+}
+
+// unlock has the owner unlock all that waits, as `devices --grant` does.
+func (f *firm) unlock(lock mail.Lock) {
+	p := f.owner
+	f.edit = func() {
+		p.lock = lock
+		p.reading = p.task(func(err error) {
+			if err != nil {
+				f.edit()
+				return
+			}
+			f.edit = nil
+		})
+		onlooker := &clientcore.Identity{Secret: p.secret, Acking: clientcore.AsNobody, Recall: true}
+		p.input(clientcore.Read{Task: p.reading, Identity: onlooker, Drain: true}, clientcore.Next{Task: p.reading})
+	}
+	f.edit()
 }
 
 func (f *firm) remove(p *party) {

@@ -39,6 +39,7 @@ type partyRun struct {
 	open     map[*clientcore.Stream]bool            // those that take more
 	reading  *clientcore.Task
 	yielded  map[*party]int // the last letter of each sender
+	lock     mail.Lock      // for which the owner unlocks what it reads
 }
 
 func (f *firm) newParty(name string, grant mail.Grant, secret *quorum.Secret) *party {
@@ -159,7 +160,11 @@ func (p *party) take(run *partyRun, effects *clientcore.Effects) {
 		case clientcore.Finished:
 			r.Task.Owner.(func(error))(r.Err)
 		case clientcore.Arrived:
-			p.arrived(&r)
+			if p == p.f.owner {
+				p.share(&r.Message)
+			} else {
+				p.arrived(&r)
+			}
 		case clientcore.Certified:
 			p.f.attested(r.Attestation)
 		case clientcore.Accepted:
@@ -184,6 +189,14 @@ func (f *firm) attested(a *mail.Attestation) {
 		l.accepted = l.accepted || a.Accepts()
 		f.checkLock(l, a.Lock)
 	}
+}
+
+// share unlocks a message that the owner has found.
+func (p *party) share(m *mail.Message) {
+	key, _ := secrecy.Encapsulated(m.Payload)
+	unlock := secrecy.Unlock{Stream: m.Stream, Last: m.Number(), Shared: true}
+	unlock.Secrets = append(unlock.Secrets, secrecy.PrivateOf(p.secret).Share(key))
+	p.input(clientcore.SendUnlock{Identity: p.identity, Lock: p.lock, Unlock: unlock}, clientcore.Next{Task: p.reading})
 }
 
 func (p *party) arrived(r *clientcore.Arrived) {

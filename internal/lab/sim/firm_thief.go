@@ -132,8 +132,8 @@ func (f *firm) recruitAccomplices() {
 	}
 }
 
-// store returns what the node's machine is given for its disk.
-func (n *Node) store() kv.Store {
+// storeOf returns what a node's machine is given for its disk.
+func storeOf(n *Node) kv.Store {
 	if n.accomplice {
 		return listless{n.disk}
 	}

@@ -48,7 +48,7 @@ func (s *Stream) passParts(receipt *mail.Attestation) bool {
 		if receipt.Lift.Number > 0 {
 			s.guessing = hasLifted
 		}
-		s.m.oweUnlocks(s, receipt, count)
+		oweUnlocks(s.m, s, receipt, count)
 		s.goOnAfter(count)
 		s.m.report(Passed{s, count})
 	}

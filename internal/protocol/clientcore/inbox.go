@@ -295,7 +295,7 @@ func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
 		return
 	}
 	in.acknowledge(sc, to, append(in.sign(streams), in.signServed(runs)...), func(err error) {
-		if errors.Is(err, mail.ErrDevices) {
+		if refusesDevice(err) {
 			in.tellSoon(streams...)
 		}
 		then()

@@ -255,7 +255,7 @@ func (c *quorumRead) ask(request call.Marks, roster quorum.Roster, to *member, n
 		switch {
 		case errors.Is(err, mail.ErrOverloaded):
 			took = overloadBackoff * c.pause
-		case errors.Is(err, mail.ErrDevices) && c.outdated != nil:
+		case refusesDevice(err) && c.outdated != nil:
 			m.section.fault(to, err)
 			c.then = c.outdated
 			c.finish(to, answerTime)

@@ -14,10 +14,10 @@ import (
 // acknowledged, in order. Of those in a row from one stream it has the last.
 type fellows map[quorum.PublicKey][]StreamEnd
 
-// noteFellow follows a letter that is yielded.
-func (in *inbox) noteFellow(letter *Signed) {
+// note follows a letter that is yielded.
+func (f *fellows) note(in *inbox, letter *Signed) {
 	name := letter.Message.Stream
-	ends, noted := in.fellows[name.From()]
+	ends, noted := (*f)[name.From()]
 	if !noted && name.Grant.IsZero() {
 		return
 	}
@@ -32,15 +32,15 @@ func (in *inbox) noteFellow(letter *Signed) {
 	if last := len(ends) - 1; last >= 0 && ends[last].Stream == name {
 		ends = ends[:last]
 	}
-	if in.fellows == nil {
-		in.fellows = fellows{}
+	if *f == nil {
+		*f = fellows{}
 	}
-	in.fellows[name.From()] = append(ends, StreamEnd{name, letter.Position})
+	(*f)[name.From()] = append(ends, StreamEnd{name, letter.Position})
 }
 
-// ackFellows acknowledges what the other devices of a letter's identity had sent, and was yielded before that letter.
-func (in *inbox) ackFellows(name mail.Stream, position mail.Position) {
-	ends := in.fellows[name.From()]
+// ack acknowledges what the other devices of a letter's identity had sent, and was yielded before that letter.
+func (f *fellows) ack(in *inbox, name mail.Stream, position mail.Position) {
+	ends := (*f)[name.From()]
 	if len(ends) == 0 || position.Number <= in.cursors[name].acked.Number {
 		return
 	}
@@ -48,5 +48,5 @@ func (in *inbox) ackFellows(name mail.Stream, position mail.Position) {
 	for _, end := range ends[:max(i, 0)] {
 		in.ack(end.Stream, end.Position, false, nil)
 	}
-	in.fellows[name.From()] = ends[max(i, 0):]
+	(*f)[name.From()] = ends[max(i, 0):]
 }

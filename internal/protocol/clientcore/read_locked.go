@@ -116,7 +116,7 @@ func (h *locked) shed(line *lockedLine) {
 }
 
 // stirLocked has all the first letters looked at again.
-func (r *reader) stirLocked() {
+func stirLocked(r *reader) {
 	if r == nil || len(r.locked.lines) == 0 {
 		return
 	}
@@ -128,7 +128,7 @@ func (r *reader) stirLocked() {
 // stirFor follows an unlock that has come in some stream. The identity's own key may have unlocked anyone's mail.
 func (h *locked) stirFor(name mail.Stream) {
 	if name.Owner(mail.Outbox) == name.Recipient {
-		h.r.stirLocked()
+		stirLocked(h.r)
 	} else if h.lines[name.Signer()] != nil {
 		h.stirred = append(h.stirred, name.Signer())
 	}
@@ -160,8 +160,8 @@ func (h *locked) next() {
 	} else if next := &line.letters[0]; next.Message.Stream.Unlocks && h.isShut(next, 0) {
 		line.fetch = h.r.locks.fetch()
 	}
-	if !h.r.hasRecalled(&letter) {
-		h.r.yield(&letter)
+	if !handoutOf(h.r).hasRecalled(&letter) {
+		handoutOf(h.r).yield(&letter)
 	}
 }
 

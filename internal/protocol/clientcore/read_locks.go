@@ -71,7 +71,7 @@ func (l *locks) takeLists(lists mail.KeyLists) {
 	for _, list := range lists {
 		l.ring.Take(l.in.identity.Secret, list)
 	}
-	l.in.reader.stirLocked()
+	stirLocked(l.in.reader)
 }
 
 // fetch asks for the lists, and returns the count of a fetching that begins from now on.
@@ -108,10 +108,10 @@ func (l *locks) doubt(refusal error) {
 }
 
 // takeUnlock takes a verified message of a stream that Unlocks, which the cursor has just passed.
-func (in *inbox) takeUnlock(letter *Signed) {
+func takeUnlock(in *inbox, letter *Signed) {
 	name, l := letter.Message.Stream, in.locks
 	if l == nil { // the identity's own key opens all mail
-		in.ackUnlock(name, letter.Position)
+		ackUnlock(in, name, letter.Position)
 		return
 	}
 	unlock := l.ring.Open(in.m.network, &letter.Message)
@@ -127,7 +127,7 @@ func (in *inbox) takeUnlock(letter *Signed) {
 	}
 }
 
-func (in *inbox) ackUnlock(name mail.Stream, position mail.Position) {
+func ackUnlock(in *inbox, name mail.Stream, position mail.Position) {
 	if in.identity.Acking != AsNobody {
 		in.ack(name, position, true, nil)
 	}
@@ -170,7 +170,7 @@ func (l *locks) release(name mail.Stream, recalled map[mail.Stream]uint64) {
 			}
 		}
 		l.unacked[name] = l.unacked[name][1:]
-		l.in.ackUnlock(name, first.position)
+		ackUnlock(l.in, name, first.position)
 	}
 	delete(l.unacked, name)
 }

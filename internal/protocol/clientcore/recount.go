@@ -59,7 +59,7 @@ func (s *Stream) recounted(v *verified) {
 		arrived++
 	}
 	if arrived > 0 {
-		unlock := s.m.oweUnlocks(s, a, arrived)
+		unlock := oweUnlocks(s.m, s, a, arrived)
 		s.goOnAfter(arrived)
 		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:], unlock})
 	}

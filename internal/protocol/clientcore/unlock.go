@@ -33,7 +33,7 @@ type SendUnlock struct {
 }
 
 func (in SendUnlock) apply(m *Machine) {
-	m.unlockerOf(in.Identity, in.Unlock.Stream.Recipient).owe(in.Lock, in.Unlock)
+	unlockerOf(m, in.Identity, in.Unlock.Stream.Recipient).owe(in.Lock, in.Unlock)
 }
 
 // AwaitUnlocks is finished once all the unlocks that an identity owes by now have ended.
@@ -46,7 +46,7 @@ var errUnlocking = errors.New("a recipient's devices cannot open its mail yet, s
 
 func (in AwaitUnlocks) apply(m *Machine) {
 	in.Task.trouble = errUnlocking
-	for _, u := range in.Identity.unlockers {
+	for _, u := range in.Identity.allUnlockers() {
 		if len(u.owed) > 0 {
 			last := &u.owed[len(u.owed)-1]
 			last.waiters = append(last.waiters, waiter{scope: &in.Task.scope, then: func(error) { in.apply(m) }})
@@ -84,20 +84,28 @@ type unlocker struct {
 	serial   uint64
 }
 
-func (m *Machine) unlockerOf(id *Identity, to address.Address) *unlocker {
-	i, found := slices.BinarySearchFunc(id.unlockers, to, func(u *unlocker, to address.Address) int {
+func unlockerOf(m *Machine, id *Identity, to address.Address) *unlocker {
+	all := id.allUnlockers()
+	i, found := slices.BinarySearchFunc(all, to, func(u *unlocker, to address.Address) int {
 		return slices.Compare(u.to[:], to[:])
 	})
 	if !found {
 		u := &unlocker{m: m, owner: id, identity: id.aside(), to: to}
-		id.unlockers = slices.Insert(id.unlockers, i, u)
+		id.unlockers = new(slices.Insert(all, i, u))
 	}
-	return id.unlockers[i]
+	return (*id.unlockers)[i]
+}
+
+func (id *Identity) allUnlockers() []*unlocker {
+	if id.unlockers == nil {
+		return nil
+	}
+	return *id.unlockers
 }
 
 // oweUnlocks is for the first so many messages of a stream, which a verified receipt covers. It returns the serial of
 // the last unlock, or 0 if none is owed.
-func (m *Machine) oweUnlocks(s *Stream, receipt *mail.Attestation, count int) (serial uint64) {
+func oweUnlocks(m *Machine, s *Stream, receipt *mail.Attestation, count int) (serial uint64) {
 	if s.name.Unlocks || !receipt.Lock.IsOf(m.network, s.name.Recipient) {
 		return 0
 	}
@@ -109,18 +117,18 @@ func (m *Machine) oweUnlocks(s *Stream, receipt *mail.Attestation, count int) (s
 			}
 		}
 		if len(unlock.Secrets) > 0 {
-			serial = m.unlockerOf(s.identity, s.name.Recipient).owe(receipt.Lock, unlock)
+			serial = unlockerOf(m, s.identity, s.name.Recipient).owe(receipt.Lock, unlock)
 		}
 	}
 	return serial
 }
 
-func (m *Machine) restoreUnlock(id *Identity, r Record) error {
+func restoreUnlock(m *Machine, id *Identity, r Record) error {
 	var o owedUnlock
 	if err := wire.Decode(r.Value, &o); err != nil {
 		return err
 	}
-	m.unlockerOf(id, o.unlock.Stream.Recipient).owe(o.lock, o.unlock)
+	unlockerOf(m, id, o.unlock.Stream.Recipient).owe(o.lock, o.unlock)
 	return nil
 }
 

@@ -94,7 +94,7 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 			return mail.ErrDevices
 		case !mb.Ledger.Holds(e, ack.Position):
 			err = errNotHeld
-		case !mb.take(ack):
+		case !(keyed{mb}).take(ack):
 			return mail.ErrSignature
 		case ack.Discards():
 		default:
@@ -107,14 +107,6 @@ func (mb *Mailbox) TakeAcks(host quota.Host, acks []mail.Ack) (err error) {
 		mb.Space.MoveCursors(ack.Stream) // even a known part may have come before its list
 	}
 	return err
-}
-
-// take takes an acknowledgement of a position that its inbox holds, and reports whether the signatures were good.
-func (mb *Mailbox) take(ack *mail.Ack) bool {
-	if ack.Grant.IsZero() {
-		return mb.Ledger.Acknowledge(ack)
-	}
-	return mb.takeKeyed(ack)
 }
 
 // CheckDevice refuses a client's device that goes by another list than this member holds.
@@ -179,7 +171,7 @@ func (mb *Mailbox) tryAck(ack *mail.Ack, certificate *mail.Attestation) (settled
 		evidence := stream.Evidence{Ack: ack, Certificate: certificate}
 		mb.dropper.take(stream.Update{Box: mail.Inbox, Stream: ack.Stream, Evidence: evidence})
 	case ack.Grant.IsZero() && mb.Space.CheckDevice(ack.Stream.Recipient, ack.Device) != nil: // it may be from before the list changed
-	case !mb.Ledger.Holds(e, ack.Position) || !mb.take(ack):
+	case !mb.Ledger.Holds(e, ack.Position) || !(keyed{mb}).take(ack):
 		mb.Env.Reject("acknowledgement", mail.ErrSignature)
 	default:
 		mb.Space.MoveCursors(ack.Stream)
@@ -194,7 +186,7 @@ func (mb *Mailbox) RepeatAcks(q *call.Question, to []chain.Node) (count int) {
 	}
 	for _, s := range q.Streams {
 		e := mb.Ledger.Get(mail.Inbox, s)
-		if ack, _ := mb.acknowledged(&reader{device: q.Device, grant: q.Grant}, e); ack != nil {
+		if ack, _ := (keyed{mb}).acknowledged(&reader{device: q.Device, grant: q.Grant}, e); ack != nil {
 			release := releaseOf(ack)
 			if ack.Dropped {
 				release.Certificate = e.Certificate

@@ -14,9 +14,12 @@ var (
 	errKeyedSalvage = fmt.Errorf("%w: only an identity's own key may salvage its mail", mail.ErrSignature)
 )
 
+// keyed is the part of a Mailbox that tells devices with keys of their own from other readers.
+type keyed struct{ *Mailbox }
+
 // confirmListed goes on once a quorum knows of no removal of a reader's device, and otherwise ends the reader.
 // The round begins after the mail has come, so this member serves no mail that is later than a removal.
-func (mb *Mailbox) confirmListed(r *reader, then func()) {
+func (mb keyed) confirmListed(r *reader, then func()) {
 	mb.Env.Charge(r.host, witnessWork)
 	mb.Rounds.Ask(&round.Request{
 		Stream:   mail.Stream{Sender: r.grant.Terms().Device, Grant: r.grant},
@@ -33,21 +36,24 @@ func (mb *Mailbox) confirmListed(r *reader, then func()) {
 }
 
 // acknowledged returns the number up to which a reader needs none of an inbox's mail, and what shows that, or nil.
-func (mb *Mailbox) acknowledged(r *reader, e *stream.Entry) (*mail.Ack, uint64) {
+func (mb keyed) acknowledged(r *reader, e *stream.Entry) (*mail.Ack, uint64) {
 	if r.grant.IsZero() || r.device == (mail.Device{}) {
 		return e.Acknowledged(r.device)
 	}
-	return mb.Ledger.Passing(e, mail.PlaceOf(r.grant.Terms().Device))
+	return stream.Keyed{Ledger: mb.Ledger}.Passing(e, mail.PlaceOf(r.grant.Terms().Device))
 }
 
-// takeKeyed takes the acknowledgement of a device that has a key of its own, for a position that the inbox holds.
-// It reports whether the signature was good. A discard changes nothing before its round.
-func (mb *Mailbox) takeKeyed(ack *mail.Ack) bool {
+// take takes an acknowledgement of a position that its inbox holds, and reports whether the signatures were good.
+// A device's discard changes nothing before its round.
+func (mb keyed) take(ack *mail.Ack) bool {
+	if ack.Grant.IsZero() {
+		return mb.Ledger.Acknowledge(ack)
+	}
 	if ack.CheckDevice(mb.Env.Net) != nil {
 		return false
 	}
 	if ack.Passes() && !ack.Stream.IsRule() {
-		mb.Ledger.Pass(ack)
+		stream.Keyed{Ledger: mb.Ledger}.Pass(ack)
 	}
 	return true
 }

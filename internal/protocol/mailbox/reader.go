@@ -160,7 +160,7 @@ func (mb *Mailbox) list(r *reader, wanted int) {
 		if i, ok := slices.BinarySearchFunc(r.seen, call.CursorAt(s.Stream, 0), call.Cursor.Compare); ok {
 			number = r.seen[i].Number
 		}
-		if _, acknowledged := mb.acknowledged(r, s); max(number, acknowledged) < s.Head.Number && !s.Stream.IsRule() {
+		if _, acknowledged := (keyed{mb}).acknowledged(r, s); max(number, acknowledged) < s.Head.Number && !s.Stream.IsRule() {
 			found, boxes = append(found, s.Slot()), append(boxes, &unread{sent: number, backlog: true, listed: s.Head.Number})
 		}
 		return len(found) < wanted
@@ -391,7 +391,7 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 			mb.served(r, slot)
 			continue
 		}
-		ack, acknowledged := mb.acknowledged(r, e)
+		ack, acknowledged := (keyed{mb}).acknowledged(r, e)
 		if max(box.sent, acknowledged) >= e.Head.Number {
 			mb.served(r, slot)
 			continue
@@ -443,7 +443,7 @@ func (mb *Mailbox) prepare(r *reader, room int) {
 	}
 	if !r.grant.IsZero() && (len(runs) > 0 || pending > 1) {
 		pending++
-		mb.confirmListed(r, finish)
+		keyed{mb}.confirmListed(r, finish)
 	}
 	finish()
 }

@@ -13,7 +13,7 @@ func (mb *Mailbox) withhold(r *reader, slot stream.Slot) {
 	if !ok || !e.Unverified || !box.backlog || len(r.withheld) == call.MaxWithheld {
 		return
 	}
-	if _, acknowledged := mb.acknowledged(r, e); max(box.sent, acknowledged) >= e.Witnessed().Number {
+	if _, acknowledged := (keyed{mb}).acknowledged(r, e); max(box.sent, acknowledged) >= e.Witnessed().Number {
 		box.backlog, r.backlog, r.withheld = false, r.backlog-1, append(r.withheld, e.Stream)
 	}
 }

@@ -189,28 +189,31 @@ func (l *Ledger) MoveCursor(part *mail.Ack, places []mail.DeviceKey) {
 		Position: part.Position, Recipient: part.Recipient, Signature: part.Signature,
 		Places: places, Index: part.Device.Number - 1, Versioned: part.Device.List != quorum.Hash{},
 	}
-	l.joinCursor(part.Stream, cur)
+	joinCursor(l, part.Stream, cur)
 }
 
+// Keyed keeps the cursors of devices that have keys of their own.
+type Keyed struct{ Ledger *Ledger }
+
 // Pass takes the checked acknowledgement of a device that has a key of its own.
-func (l *Ledger) Pass(ack *mail.Ack) {
+func (l Keyed) Pass(ack *mail.Ack) {
 	terms := ack.Grant.Terms()
 	cur := Cursor{Position: mail.Position{Number: ack.Position.Number}, Recipient: terms.Identity, Signature: ack.Signature}
 	cur.Keyed, cur.Keyed.Identity = terms, quorum.PublicKey{}
-	l.joinCursor(ack.Stream, cur)
+	joinCursor(l.Ledger, ack.Stream, cur)
 }
 
 // Passing is Entry.Acknowledged for the place of such a device.
-func (l *Ledger) Passing(e *Entry, place mail.DeviceKey) (*mail.Ack, uint64) {
+func (l Keyed) Passing(e *Entry, place mail.DeviceKey) (*mail.Ack, uint64) {
 	i, number := e.Cursors.index(place), e.Passed(place)
 	if number == e.Released.Number || !e.Cursors[i].isKeyed() {
 		return e.Ack, e.Released.Number
 	}
-	position, _ := l.Bodies.position(e, number)
+	position, _ := l.Ledger.Bodies.position(e, number)
 	return e.Cursors[i].keyedAck(e.Stream, position), number
 }
 
-func (l *Ledger) joinCursor(name mail.Stream, cur Cursor) {
+func joinCursor(l *Ledger, name mail.Stream, cur Cursor) {
 	before := l.entries.get(mail.Inbox, name)
 	record := before.Record()
 	if record.coversCursor(cur) {

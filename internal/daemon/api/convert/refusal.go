@@ -33,7 +33,7 @@ var refusals = []Refusal{
 	{mail.ErrUnavailable, pb.Reason_REASON_UNAVAILABLE, "unavailable"},
 	{wire.ErrMalformed, pb.Reason_REASON_MALFORMED, "invalid_argument"},
 	{mail.ErrPending, pb.Reason_REASON_PENDING, "unavailable"},
-	{mail.ErrRemoved, pb.Reason_REASON_REMOVED, "permission_denied"}, // before ErrDevices, which it matches
+	{mail.ErrRemoved, pb.Reason_REASON_REMOVED, "permission_denied"},
 	{mail.ErrDevices, pb.Reason_REASON_DEVICES, "failed_precondition"},
 	{mail.ErrOutranked, pb.Reason_REASON_OUTRANKED, "failed_precondition"},
 }

@@ -39,9 +39,9 @@ func (m *member) check(signature []byte, digest func(*chain.Network) quorum.Hash
 }
 
 // hearsay takes the reason off the error with which a call of any method ends, since nobody signs that.
-// It leaves mail.ErrDevices, on which a client only asks a quorum.
-func (m *member) hearsay(err error) error {
-	if errors.Is(err, mail.ErrDevices) {
+// It leaves mail.ErrDevices, on which a client only asks a quorum, and mail.ErrRemoved where that can lose no mail.
+func (m *member) hearsay(method string, err error) error {
+	if errors.Is(err, mail.ErrDevices) || errors.Is(err, mail.ErrRemoved) && method != "Send" {
 		return err
 	}
 	if _, refused := convert.RefusalOf(err); refused && m != nil && !errors.Is(err, mail.ErrUnavailable) {

@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readdir, readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { startNetwork } from "./network.js";
+
+const text = (mail: Mail) => new TextDecoder().decode(mail.data);
+
+async function drain(client: Client): Promise<Mail[]> {
+  const all = [];
+  for await (const mail of client.receive({ untilEmpty: true })) all.push(mail);
+  return all;
+}
+
+describe("beside devices that have keys of their own", { timeout: 600_000 }, () => {
+  let local: Awaited<ReturnType<typeof startNetwork>>;
+  let network: Network;
+
+  before(async () => {
+    local = await startNetwork(7);
+    network = parseNetwork(local.file);
+  });
+  after(() => local.stop());
+
+  async function open(t: TestContext, identity: Identity, options: Partial<Options> = {}): Promise<Client> {
+    const client = await Client.open({ network, identity, ...options });
+    t.after(() => client.close());
+    return client;
+  }
+
+  /** Has the Go commands make an identity and its devices. */
+  async function firmWith(name: string, ...devices: string[]): Promise<Identity> {
+    await local.go("keygen", name);
+    for (const device of devices) {
+      await local.go("keygen", device);
+      const [{ grant }] = await local.go("devices", name, "--grant", (await local.identity(device)).toString(), "--name", device);
+      await local.go("devices", device, "--join", grant);
+    }
+    return local.identity(name);
+  }
+
+  const goReads = async (device: string) => (await local.go("recv", device, "--drain")).map(({ text }) => text);
+
+  test("a device opens letters and files, also those that an earlier client has left", async (t) => {
+    const [firm, partner, store] = [await firmWith("a", "a1"), new Identity(), memoryStore()];
+    const first = await open(t, partner, { store });
+    await new Promise<void>((onSaved) => void first.send(firm.toString(), "one", { onSaved }).catch(() => {}));
+    await first.close();
+    const second = await open(t, partner, { store });
+    const delivery = await second.send(firm.toString(), "two");
+    await second.flush();
+    assert.deepEqual(await goReads("a1"), ["one", "two"]);
+    assert.ok(![...(await store.load()).keys()].some((name) => name.startsWith("unlock")));
+    const finding = await verifyReceiptFile(network, await second.receiptFile(delivery), { to: firm.toString(), payload: "two" });
+    assert.equal(finding.from, partner.toString());
+
+    const [content, dir] = [randomBytes(300_000), join(local.dir, "files")];
+    const brief = await open(t, new Identity());
+    await brief.post(firm.toString(), content, { name: "large" });
+    await brief.close();
+    await local.go("recv", "a1", "--drain", "--into", dir);
+    const [name] = (await readdir(dir)).filter((each) => each.includes("large"));
+    assert.deepEqual(await readFile(join(dir, name!)), content);
+  });
+
+  test("a device's letters, receipts and confirmations are its identity's", async (t) => {
+    const [firm, partner, file] = [await firmWith("b", "b1", "b2"), await open(t, new Identity()), join(local.dir, "receipt")];
+    const to = partner.identity.toString();
+    await local.go("send", to, "one", "--as", "b1", "--receipt", file);
+    await local.go("send", to, "two", "--as", "b2");
+    assert.equal((await verifyReceiptFile(network, await readFile(file, "utf8"), { to })).from, firm.toString());
+    assert.deepEqual((await partner.mailbox()).unread.map(({ from, messages }) => [from, messages]), [[firm.toString(), 2]]);
+    const all = await drain(partner);
+    assert.deepEqual(all.map((mail) => [mail.from, text(mail)]).sort(), ["one", "two"].map((each) => [firm.toString(), each]));
+    await all.at(-1)!.acknowledge();
+    await partner.flush();
+    assert.deepEqual([await drain(partner), await partner.missed()], [[], 0]);
+
+    const { id } = await partner.post(firm.toString(), "sign this", { confirm: true });
+    await local.go("recv", "b1", "--drain", "--confirm-all");
+    assert.equal((await partner.awaitConfirmation(firm.toString(), id)).recipient, firm.key);
+    await partner.block(firm.toString());
+    assert.deepEqual((await partner.mailbox()).unread, []);
+  });
+
+  test("a reader with the identity's own key shares the mail with a device, and sees no unlock", async (t) => {
+    const [firm, partner] = [await firmWith("c", "c1"), await open(t, new Identity())];
+    await partner.send(firm.toString(), "before");
+    assert.deepEqual(await goReads("c1"), ["before"]);
+    while ((await local.go("mailbox", "c1"))[0].unread?.length);
+    const own = await open(t, firm, { store: memoryStore() });
+    await own.addDevice(own.deviceKey);
+    assert.deepEqual((await own.devices()).filter(({ ownKey }) => ownKey).map(({ name }) => name), ["c1"]);
+    await partner.send(firm.toString(), "after");
+    assert.deepEqual(await goReads("c1"), ["after"]);
+    const all = await drain(own);
+    assert.deepEqual(all.map((mail) => [text(mail), mail.missed]), [["after", 1]]);
+    await all[0]!.acknowledge();
+    await own.flush();
+    assert.equal(await own.missed(), 1);
+    while ((await local.go("mailbox", "c1"))[0].unread?.length);
+  });
+});
