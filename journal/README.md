@@ -87,7 +87,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Room follows readers](room-follows-readers.md)
 - [Several devices on one identity](devices.md)
 - [What each device has read, and when it may say so](device-cursors.md)
-- [Revoking a device](revoking-devices.md), a design
+- [Revoking a device](revoking-devices.md)
 - [Charging clients and strangers](quotas.md)
 - [Telling busy from broken](lag.md)
 - [How long a frame waited for the CPU](waiting.md)

@@ -5,39 +5,38 @@ import (
 	"testing"
 )
 
-// An identity's owner signs lists of devices on two machines, while a partner writes one message
-// (journal/revoking-devices.md). The first list has the lost device. Of two rivals with the number 2, one removes that
-// device, and the other keeps it. The third list replaces every other device. The section moves as a quorum does.
-// A liar shows anyone any list that was ever signed and any old receipt, and gives the lost device all ciphertext.
+// An identity's owner signs lists of devices on two machines, while a partner writes one letter
+// (journal/revoking-devices.md). The first list has the lost device. Of two rivals that follow it, one removes that
+// device, and the other keeps it. A last list follows all that the section holds. The section moves as a quorum does.
+// A liar shows anyone any list that was ever signed, and gives the lost device all ciphertext.
 
 const (
-	picksARival       flaw = "of two lists with one number, a section picks one"
-	buildsOnAnyList   flaw = "a list follows one that was never certified"
-	keyByNumber       flaw = "a list's encryption key depends only on its number"
-	noEarlierKeys     flaw = "a list's secret yields no earlier list's key"
+	picksARival       flaw = "the latest list alone says who is listed"
+	dropsUnseenLists  flaw = "a new list replaces all others, and not only those that it has taken in"
+	namesAnyLatest    flaw = "a receipt names the latest list's lock, though a removed device has its secret"
+	takesSignedLocks  flaw = "a sender takes any lock that the identity has signed"
+	writesToKnownLock flaw = "a sender encrypts to the lock that it last heard of"
 	sharesIdentityKey flaw = "devices get the identity's decryption key"
-	takesSignedLists  flaw = "a sender takes any list that the identity has signed"
-	takesLowerLists   flaw = "a sender takes the list of any receipt"
-	sendsNoUnlock     flaw = "a sender does not unlock what it wrote to the identity's key"
+	noEarlierKeys     flaw = "a list gives no earlier lock's secret"
+	sendsNoUnlock     flaw = "a sender does not unlock"
 
 	listedAgain    = "a removed device is listed again"
-	removedDecrypt = "a removed device decrypts what was written after the sender had learnt"
+	removedDecrypt = "a removed device decrypts what was recorded after its removal"
 	signsAsOwner   = "a device can sign as the identity"
 )
 
-// deviceList names a list, or the key to which a message is encrypted.
+// deviceList names a list, and its lock.
 type deviceList uint8
 
 const (
-	identityKey deviceList = iota // no list
+	noList deviceList = iota
 	firstList
 	removingList
 	rivalList
-	frozenLists // both rivals, which allow no device
-	thirdList
+	lastList
 )
 
-func (l deviceList) number() int { return [...]int{0, 1, 2, 2, 2, 3}[l] }
+func (l deviceList) hasLost() bool { return l == firstList || l == rivalList }
 
 type deviceLists uint8
 
@@ -45,32 +44,52 @@ func (s deviceLists) has(l deviceList) bool         { return s&(1<<l) != 0 }
 func (s deviceLists) with(l deviceList) deviceLists { return s | 1<<l }
 
 type listsState struct {
-	signed, certified deviceLists
-	held              deviceList // by the section
-	thirdHasLost      bool
+	signed, held deviceLists
+	takenIn      [lastList + 1]deviceLists // by each list
+	removed      bool                      // the removal has returned
 
-	known    deviceList // by the sender
-	learnt   bool       // the sender has a receipt from after the removal returned
-	gone     bool       // the sender is, for good
-	written  bool
-	late     bool       // the message was written after the sender had learnt
-	sealedTo deviceList // the key of the message, or of its unlock
+	gone     bool // the sender is, for good
+	recorded bool
+	late     bool        // the letter was recorded after the removal had returned
+	named    deviceList  // by its receipt
+	unlocked deviceLists // the locks for which it is
 }
 
 func (s listsState) String() string {
-	return fmt.Sprintf("signed %06b certified %06b held %d known %d learnt=%t written=%t to %d",
-		s.signed, s.certified, s.held, s.known, s.learnt, s.written, s.sealedTo)
+	return fmt.Sprintf("signed %05b held %05b removed=%t recorded=%t late=%t named %d unlocked %05b",
+		s.signed, s.held, s.removed, s.recorded, s.late, s.named, s.unlocked)
 }
 
-func (s listsState) removed() bool { return s.certified.has(removingList) }
-
-func (s listsState) hasLost(l deviceList) bool {
-	return l == firstList || l == rivalList || l == thirdList && s.thirdHasLost
+type listing struct {
+	latestFirst [4]deviceList
+	flaw        flaw
 }
-
-type listing struct{ flaw flaw }
 
 type listsStep func(name string, fair bool, change func(*listsState))
+
+func (m listing) latest(s listsState) deviceList {
+	for _, l := range m.latestFirst {
+		if s.held.has(l) {
+			return l
+		}
+	}
+	return noList
+}
+
+func (m listing) listsLost(s listsState) bool {
+	if m.flaw == picksARival {
+		return m.latest(s).hasLost()
+	}
+	return !s.held.has(removingList) && !s.held.has(lastList)
+}
+
+// lock returns the one that receipts name.
+func (m listing) lock(s listsState) deviceList {
+	if l := m.latest(s); !l.hasLost() || m.listsLost(s) || m.flaw == namesAnyLatest {
+		return l
+	}
+	return noList
+}
 
 func (m listing) Moves(s listsState, move mover[listsState]) {
 	do := func(name string, fair bool, change func(*listsState)) {
@@ -86,121 +105,112 @@ func (m listing) Moves(s listsState, move mover[listsState]) {
 }
 
 func (m listing) owner(s listsState, do listsStep) {
-	sign := func(l deviceList, fair, hasLost bool) {
+	sign := func(l deviceList, fair bool, seen deviceLists) {
+		for each := firstList; each <= lastList; each++ {
+			if seen.has(each) {
+				seen |= s.takenIn[each]
+			}
+		}
 		if !s.signed.has(l) {
-			do("a list is signed", fair, func(s *listsState) {
-				s.signed, s.thirdHasLost = s.signed.with(l), s.thirdHasLost || l == thirdList && hasLost
-			})
+			do("a list is signed", fair, func(s *listsState) { s.signed, s.takenIn[l] = s.signed.with(l), seen })
 		}
 	}
-	sign(firstList, false, true)
-	if s.certified.has(firstList) { // Either machine may have read that long ago.
-		sign(removingList, false, false)
-		sign(rivalList, false, true)
+	sign(firstList, false, 0)
+	if s.held != 0 { // Either machine may have read that long ago.
+		sign(removingList, false, deviceLists(0).with(firstList))
+		sign(rivalList, false, deviceLists(0).with(firstList))
 	}
-	for _, l := range []deviceList{removingList, rivalList} {
-		if s.certified.has(l) || m.flaw == buildsOnAnyList && s.signed.has(l) {
-			sign(thirdList, false, s.hasLost(l))
-		}
+	if s.held.has(removingList) {
+		sign(lastList, m.lock(s) == noList, s.held)
 	}
-	if s.certified.has(frozenLists) { // The owner names the devices anew.
-		sign(thirdList, true, false)
-	}
-	if s.written && s.sealedTo == identityKey && s.certified.has(s.held) && s.held != frozenLists {
-		do("the owner unlocks", s.gone, func(s *listsState) { s.sealedTo = s.held })
+	if lock := m.lock(s); s.recorded && lock != noList {
+		needed := s.gone || s.named == noList
+		do("the owner unlocks", needed, func(s *listsState) { s.unlocked = s.unlocked.with(lock) })
 	}
 }
 
 func (m listing) section(s listsState, do listsStep) {
-	for _, l := range []deviceList{firstList, removingList, rivalList, thirdList} {
-		next := l
-		if l.number() == s.held.number() && l != s.held && m.flaw != picksARival {
-			next = frozenLists
+	for l := firstList; l <= lastList; l++ {
+		replaced := false
+		for later := l + 1; later <= lastList; later++ {
+			replaced = replaced || s.held.has(later) && s.takenIn[later].has(l)
 		}
-		if s.signed.has(l) && l.number() >= s.held.number() {
-			do("the section takes a list", l.number() > s.held.number(), func(s *listsState) { s.held = next })
+		if s.signed.has(l) {
+			do("the section takes a list", !replaced, func(s *listsState) { s.held = s.held.with(l) })
+		}
+		dropped := s.takenIn[l]
+		if m.flaw == dropsUnseenLists {
+			dropped = ^deviceLists(0).with(l)
+		}
+		if s.held.has(l) {
+			do("it drops the lists before", false, func(s *listsState) { s.held &^= dropped })
 		}
 	}
-	if s.held != identityKey {
-		do("it certifies that", true, func(s *listsState) { s.certified = s.certified.with(s.held) })
+	if s.held.has(removingList) {
+		do("the removal returns", false, func(s *listsState) { s.removed = true })
 	}
 }
 
 func (m listing) sender(s listsState, do listsStep) {
 	do("the sender goes", false, func(s *listsState) { s.gone = true })
-	take := func(s *listsState, l deviceList) {
-		if l.number() > s.known.number() || m.flaw == takesLowerLists {
-			s.known = l
+	if !s.recorded {
+		do("the letter is recorded", false, func(s *listsState) {
+			if s.recorded, s.late, s.named = true, s.removed, m.lock(*s); m.flaw == writesToKnownLock {
+				s.unlocked = s.signed & deviceLists(0).with(firstList)
+			}
+		})
+		return
+	}
+	for l := firstList; l <= lastList && m.flaw != sendsNoUnlock; l++ {
+		if l == s.named || m.flaw == takesSignedLocks && s.signed.has(l) {
+			do("the sender unlocks", l == s.named, func(s *listsState) { s.unlocked = s.unlocked.with(l) })
 		}
-	}
-	for l := firstList; l <= thirdList; l++ {
-		if s.certified.has(l) || m.flaw == takesSignedLists && s.signed.has(l) {
-			do("an old receipt", false, func(s *listsState) { take(s, l) })
-		}
-	}
-	if s.certified.has(s.held) {
-		do("a new receipt", true, func(s *listsState) { take(s, s.held); s.learnt = s.removed() })
-	}
-	key := s.known
-	if key == frozenLists {
-		key = identityKey
-	}
-	if !s.written {
-		do("it writes", false, func(s *listsState) { s.written, s.late, s.sealedTo = true, s.learnt, key })
-	} else if s.sealedTo == identityKey && m.flaw != sendsNoUnlock {
-		do("the sender unlocks", true, func(s *listsState) { s.sealedTo = key })
 	}
 }
 
-// opens reports whether the devices of a list can compute a key.
-func (m listing) opens(list, key deviceList) bool {
-	switch {
-	case key == identityKey:
-		return m.flaw == sharesIdentityKey
-	case key.number() == list.number():
-		return key == list || m.flaw == keyByNumber
-	}
-	return key.number() < list.number() && m.flaw != noEarlierKeys
+// opens reports whether the devices of a list can read the letter.
+func (m listing) opens(s listsState, l deviceList) bool {
+	return s.unlocked.has(l) || s.unlocked&s.takenIn[l] != 0 && m.flaw != noEarlierKeys
 }
 
 func (m listing) Broken(s listsState) string {
-	if s.removed() && s.hasLost(s.held) {
+	switch {
+	case s.removed && m.listsLost(s):
 		return listedAgain
-	}
-	for l := firstList; l <= thirdList; l++ {
-		switch {
-		case !s.signed.has(l) || !s.hasLost(l):
-		case m.opens(l, identityKey): // The X25519 scalar is the one that signs.
-			return signsAsOwner
-		case s.late && m.opens(l, s.sealedTo):
-			return removedDecrypt
-		}
+	case s.signed != 0 && m.flaw == sharesIdentityKey: // The X25519 scalar is the one that signs.
+		return signsAsOwner
+	case s.late && (m.opens(s, firstList) || m.opens(s, rivalList)):
+		return removedDecrypt
 	}
 	return ""
 }
 
-// Finished says that the devices of the section's list can read the message, or that only the identity's key reads.
+// Finished says that a device which all lists have can read the letter, or that only the identity's key reads.
 func (m listing) Finished(s listsState) bool {
-	if !s.written || s.held == identityKey {
-		return true
+	for l := firstList; l <= lastList; l++ {
+		if s.held.has(l) && m.opens(s, l) {
+			return true
+		}
 	}
-	return s.held != frozenLists && m.opens(s.held, s.sealedTo)
+	return !s.recorded || s.held == 0
 }
 
 func (listing) Owes(listsState) promise { return everyRun }
 
 func TestListsOfDevicesAndTheirKeys(t *testing.T) {
-	check(t, "sound", listing{sound}, "")
+	rivalIsLater := [4]deviceList{lastList, rivalList, removingList, firstList}
+	check(t, "the rival is later", listing{rivalIsLater, sound}, "")
+	check(t, "the removal is later", listing{[4]deviceList{lastList, removingList, rivalList, firstList}, sound}, "")
 	for f, want := range map[flaw]string{
 		picksARival:       listedAgain,
-		buildsOnAnyList:   listedAgain,
-		keyByNumber:       removedDecrypt,
-		takesSignedLists:  removedDecrypt,
-		takesLowerLists:   removedDecrypt,
+		dropsUnseenLists:  listedAgain,
+		namesAnyLatest:    removedDecrypt,
+		takesSignedLocks:  removedDecrypt,
+		writesToKnownLock: removedDecrypt,
 		sharesIdentityKey: signsAsOwner,
 		noEarlierKeys:     stuck,
 		sendsNoUnlock:     stuck,
 	} {
-		check(t, string(f), listing{f}, want)
+		check(t, string(f), listing{rivalIsLater, f}, want)
 	}
 }

@@ -18,8 +18,8 @@ const (
 	copiesNoLists      flaw = "catching up leaves the list out"
 	checksWhenStoring  flaw = "the list is checked when a message is taken, and not at each vote"
 	rootOmitsList      flaw = "a root need not cover the list"
-	rootTakesAnyAct    flaw = "a root takes whatever a device has signed"
-	takesOldKeysWord   flaw = "a certificate under an earlier key excuses a removed device"
+	rootTakesAnyAct    flaw = "a root may mark a message as certified without evidence"
+	takesOldKeysWord   flaw = "a certificate under an expired key excuses a removed device"
 	rootDropsAllActs   flaw = "a root drops all that a removed device has signed"
 	refusesRootsMail   flaw = "members sign for none of a removed device's mail"
 	dropsOnSignature   flaw = "a member drops mail on a device's signature"
@@ -64,7 +64,7 @@ type revokingState struct {
 	key      uint8
 	restores uint8 // under this key
 
-	rootList, rootAct bool
+	rootList, rootAct bool // the root marks the act as certified; it may hold it without that, which excuses nothing
 	returned          bool
 	certified         bool // the act, under this key
 	accepted          bool
@@ -172,7 +172,7 @@ func (m revoking) vote(s revokingState, i int, do revokingStep) {
 	if !m.signed(s) {
 		return
 	}
-	// An answer to a read's poll is a vote that the device is still listed.
+	// A read has a round of its own, for the claim that the device is still listed.
 	excused := (s.rootAct || s.certified) && m.flaw != refusesRootsMail
 	if !h.is(holdsList) || excused {
 		do("it votes for the act", s.rootAct, func(s *revokingState) { s.members[i] |= votedForAct })
@@ -249,7 +249,7 @@ func (m revoking) handOver(s revokingState, do revokingStep) {
 	}
 }
 
-// actInRoot says whether a root must have the act, and whether the liars can put it there.
+// actInRoot says whether a root must mark the act as certified, and whether the liars can have it do so.
 func (m revoking) actInRoot(s revokingState, reported listHolder, list bool) (must, may bool) {
 	switch {
 	case !m.signed(s) || m.act == lateRead:
@@ -257,9 +257,9 @@ func (m revoking) actInRoot(s revokingState, reported listHolder, list bool) (mu
 	case list && m.flaw == rootDropsAllActs:
 		return false, false
 	}
-	must = s.rootAct || reported.is(holdsCertificate) || !list && reported.is(votedForAct)
-	forged := m.flaw == takesOldKeysWord && s.key > 0 // An earlier key's secrets have leaked.
-	return must, must || !list || s.certified || forged || m.flaw == rootTakesAnyAct
+	must = s.rootAct || reported.is(holdsCertificate)
+	forged := m.flaw == takesOldKeysWord && s.key > 0 // An expired key's secrets have leaked.
+	return must, must || s.certified || forged || m.flaw == rootTakesAnyAct
 }
 
 func (m revoking) adopt(s *revokingState, list, act bool) {

@@ -49,7 +49,7 @@ func aDeviceIsRevoked(l *live) {
 	l.lanternet(2, "", "devices", "laptop", "--remove", l.devices("laptop")[0].Key.String())
 
 	l.revoke("firm", "laptop")
-	content := l.randomFile("large", 1<<20)
+	content := l.randomFile("large", 200_000)
 	l.lanternet(0, "", "send", "firm", "--file", filepath.Join(l.dir, "large"))
 	for _, refused := range [][]string{
 		{"send", "me", "as the firm", "--as", "laptop"},
