@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import { RefusedError } from "./api.js";
 import { encapsulatedIn, type Identity, locker } from "./identity.js";
 import { Stream } from "./mail.js";
-import { newSalt, Outbox } from "./outbox.js";
+import { newSalt, Outbox, type Unlocking } from "./outbox.js";
 import { backOff } from "./patience.js";
 import type { Noted } from "./saved.js";
 import type { Section } from "./section.js";
@@ -24,12 +24,6 @@ export type Unlock = Decoded<typeof Unlock>;
 
 const Owed = struct({ lock: Lock, unlock: Unlock });
 type Owed = Decoded<typeof Owed>;
-
-/** The store has an unlock once `saved` resolves. It has a receipt once `ended` does, unless the client is closed. */
-export interface Unlocking {
-  saved: Promise<unknown>;
-  ended: Promise<unknown>;
-}
 
 /** Sends the unlocks that an identity owes. Each is in the store until it has a receipt. A second copy does no harm. */
 export class Unlocker {

@@ -44,6 +44,7 @@ func all() []mutant {
 		clockMutants(),
 		stampMutants(),
 		userMutants(),
+		revokingMutants(),
 		damageMutants(),
 		edgeMutants(),
 		firstContact(),
