@@ -39,9 +39,10 @@ func (m *member) check(signature []byte, digest func(*chain.Network) quorum.Hash
 }
 
 // hearsay takes the reason off the error with which a call of any method ends, since nobody signs that.
-// It leaves mail.ErrDevices, on which a client only asks a quorum, and mail.ErrRemoved where that can lose no mail.
+// It leaves mail.ErrDevices, on which a client only asks a quorum, and a reader's mail.ErrRemoved, which loses no mail.
 func (m *member) hearsay(method string, err error) error {
-	if errors.Is(err, mail.ErrDevices) || errors.Is(err, mail.ErrRemoved) && method != "Send" {
+	reads := method == "List" || method == "Read" || method == "Acknowledge"
+	if errors.Is(err, mail.ErrDevices) || reads && errors.Is(err, mail.ErrRemoved) {
 		return err
 	}
 	if _, refused := convert.RefusalOf(err); refused && m != nil && !errors.Is(err, mail.ErrUnavailable) {
