@@ -18,7 +18,7 @@ const leastWait = 15_000;
 const receiptTime = 5_000;
 
 /** The refusals that no retry will change. "malformed" is not one: a forwarder can make a request so, and leave its transcript the same. */
-const final = ["conflict", "signature", "too large"];
+const final = ["conflict", "signature", "too large", "removed"];
 
 /** Says whether a refusal is of one stream, and says nothing of the others. */
 const isOwnRefusal = (error: unknown) => error instanceof RefusedError && ["mailbox full", "window full"].includes(error.reason);

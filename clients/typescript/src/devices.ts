@@ -13,6 +13,7 @@ import type { Mailbox } from "./mailbox.js";
 import { checkDevice } from "./marks.js";
 import { Deadline, sleep } from "./patience.js";
 import type { Section } from "./section.js";
+import { isPlain } from "./signer.js";
 import type { Store } from "./store.js";
 import { decode, encode, type Hex, must } from "./wire.js";
 
@@ -187,7 +188,7 @@ const overfullTries = 20;
  */
 const laggingTries = 5;
 
-const namesAnotherList = (error: unknown) => error instanceof RefusedError && error.reason === "devices";
+const namesAnotherList = (error: unknown) => error instanceof RefusedError && ["devices", "removed"].includes(error.reason);
 
 /** How long a reading may wait for a quorum to give the list. */
 export const listWait = 3_000;
@@ -306,7 +307,7 @@ export class Listed implements Standing {
         checkCount(before, rules, own);
         return before;
       }
-      if (!admits(before)) throw new UnlistedError(own.key, before.devices);
+      if (!admits(before) || !isPlain(this.identity.signer)) throw new UnlistedError(own.key, before.devices);
       this.enrolling = true;
       try {
         await this.checkFirst(before, false);
@@ -359,6 +360,7 @@ export class Listed implements Standing {
 
   /** Records that this client has heard of the joining devices. One that is joining leaves that to any others. */
   private async welcome(list: DeviceList): Promise<void> {
+    if (!isPlain(this.identity.signer)) return; // its rules would not count
     const settled = list.devices.some((device) => !device.joining && !isPlace(device.key));
     if (settled && find(list, this.own.key)!.joining) return;
     for (const device of list.devices) if (device.joining) await this.devices.write({ kind: welcomed, key: device.key });

@@ -45,6 +45,8 @@ export function hpkeOver({ keyPair, hmac, gcm }: Primitives) {
       const shared = sharedOf(eaePrk(none, await agree(recipient)), enc, recipient);
       return { enc, seal: (info: Uint8Array, text: Uint8Array) => crypt("encrypt", shared, info, text) };
     },
+    /** Returns the ephemeral key that some randomness gives. */
+    ephemeral: (random: Uint8Array) => keyPair(scalarOf(dkpPrk(none, random))),
     async open(own: KeyPair, enc: Uint8Array, info: Uint8Array, text: Uint8Array): Promise<Uint8Array> {
       return crypt("decrypt", sharedOf(eaePrk(none, await own.agree(enc)), enc, own.point), info, text);
     },

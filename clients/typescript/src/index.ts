@@ -10,7 +10,7 @@ export { type Claimed, type Finding, verifyForkFile, verifyReceiptFile } from ".
 export { Confirmation, type Envelope, maxFile, type Origin } from "./envelope.js";
 export { UnprovenFoundersError } from "./founders.js";
 export { formatIdentity, Identity, maxPlaintext, parseIdentity } from "./identity.js";
-export { IncompleteError, type ReceiveOptions, RefoundedError, RestoredError, WithheldError } from "./inbox.js";
+export { IncompleteError, LockedError, type ReceiveOptions, RefoundedError, RestoredError, WithheldError } from "./inbox.js";
 export type { Mail } from "./received.js";
 export { browserStore } from "./indexeddb.js";
 export type { Contents } from "./mailbox.js";

@@ -154,7 +154,7 @@ export async function canvass<T>(
     lately = new Deadline(longestWait, over.signal);
     const question = {
       reached: [], floor: 0n, claims: false, ...topic,
-      asker: identity.key, key: { prefix, generation, id }, nonce, again: pause > late,
+      asker: identity.signer, key: { prefix, generation, id }, nonce, again: pause > late,
     };
     const marks = { question, signature: identity.sign(questionDigest(network.id, question)) };
     let allowed = 0;

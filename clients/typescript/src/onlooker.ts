@@ -12,7 +12,7 @@ import { must } from "./wire.js";
 const acknowledge = async () => must(false, "an onlooker acknowledges nothing");
 
 export function onlookerOf(section: Section, identity: Identity, bulk: Bulk): Onlooker {
-  const [inbox, order] = [new Inbox(section, identity, new Map(), false, unlisted(false)), new Order([])];
+  const [inbox, order] = [new Inbox(section, identity, new Map(), false, unlisted(false), bulk), new Order([])];
   const assembler = new Assembler(section.around.network.id, bulk, inbox.bindings);
   return {
     async *read(signal) {

@@ -33,7 +33,7 @@ export type Note = Decoded<typeof Note>;
 
 /** Returns the outcome of a letter that has no receipt. */
 export function failureOf({ serial, to, envelope }: Note, address: Hex, error: unknown, state?: State): Ending {
-  const final = error instanceof RefusedError && ["signature", "too large", "removed"].includes(error.reason);
+  const final = error instanceof RefusedError && ["signature", "too large"].includes(error.reason);
   const reason = utf8(state ? "" : error instanceof Error ? error.message : String(error));
   return { serial, to, envelope, address, reason, opening: undefined, state: state ?? (final ? "refused" : "unknown") };
 }

@@ -4,23 +4,15 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { RefusedError } from "./api.js";
 import { encapsulatedIn, type Identity, locker } from "./identity.js";
-import { Stream } from "./mail.js";
 import { newSalt, Outbox, type Unlocking } from "./outbox.js";
 import { backOff } from "./patience.js";
 import type { Noted } from "./saved.js";
 import type { Section } from "./section.js";
+import { maxSecrets, Unlock } from "./secrets.js";
 import { isLockOf, Lock, signerWith, termsOf } from "./signer.js";
 import { memoryStore, recordsOf } from "./store.js";
 import type { Window } from "./window.js";
-import { bool, decode, type Decoded, encode, Hash, hash, type Hex, list, struct, uint } from "./wire.js";
-
-export const maxSecrets = 512;
-
-/** Opens some messages of one stream. Each value is the sender's randomness for HPKE, or if `shared` the result of X25519. */
-export const Unlock = struct({
-  stream: Stream, last: uint, shared: bool, secrets: list(struct({ enc: Hash, value: Hash }), maxSecrets),
-});
-export type Unlock = Decoded<typeof Unlock>;
+import { decode, type Decoded, encode, hash, type Hex, struct } from "./wire.js";
 
 const Owed = struct({ lock: Lock, unlock: Unlock });
 type Owed = Decoded<typeof Owed>;

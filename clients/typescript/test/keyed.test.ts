@@ -3,7 +3,7 @@ import { randomBytes } from "node:crypto";
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
-import { Client, Identity, type Mail, memoryStore, type Network, type Options, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import { Client, Identity, InvalidError, LockedError, type Mail, memoryStore, type Network, type Options, parseNetwork, verifyReceiptFile } from "../src/index.js";
 import { startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -83,6 +83,54 @@ describe("beside devices that have keys of their own", { timeout: 600_000 }, () 
     assert.equal((await partner.awaitConfirmation(firm.toString(), id)).recipient, firm.key);
     await partner.block(firm.toString());
     assert.deepEqual((await partner.mailbox()).unread, []);
+  });
+
+  /** Has the commands grant a new device of this client's. */
+  async function deviceOf(firm: string): Promise<Identity> {
+    const own = new Identity();
+    return new Identity(own.seed, (await local.go("devices", firm, "--grant", own.toString()))[0].grant);
+  }
+
+  test("a device of this client's sends, reads and makes rules until it is removed", async (t) => {
+    const [firm, partner, content] = [await firmWith("d"), await open(t, new Identity()), randomBytes(200_000)];
+    await partner.send(firm.toString(), "before any device");
+    const [lost, kept] = [await open(t, await deviceOf("d")), await open(t, await deviceOf("d"))];
+    const { id } = await partner.post(firm.toString(), content, { confirm: true });
+    for (const device of [lost, kept]) {
+      const all = await drain(device);
+      assert.deepEqual([text(all[0]!), Buffer.from(all[1]!.data), all.length], ["before any device", content, 2]);
+      await device.confirm(all[1]!);
+      await all[1]!.acknowledge();
+      await device.flush();
+      assert.deepEqual([await drain(device), await device.missed()], [[], 0]);
+    }
+    while ((await local.go("mailbox", "d"))[0].unread?.length);
+    assert.equal((await partner.awaitConfirmation(firm.toString(), id)).recipient, firm.key);
+    await assert.rejects(lost.removeDevice(kept.deviceKey), InvalidError);
+
+    const following = lost.receive().next().then(() => "read", ({ reason }) => reason);
+    await local.go("devices", "d", "--remove", lost.deviceKey);
+    await partner.send(firm.toString(), "later");
+    const onlooker = await open(t, lost.identity, { reader: "onlooker" });
+    const to = partner.identity.toString();
+    const acts = [lost.send(to, "as the firm"), lost.discard(() => true), lost.block(to), drain(onlooker)];
+    assert.deepEqual(await Promise.all(acts.map((act) => act.then(() => "done", ({ reason }) => reason))), acts.map(() => "removed"));
+    assert.equal(await following, "removed");
+    assert.equal(text((await kept.receive().next()).value!), "later");
+    await kept.block(to);
+    assert.deepEqual(await kept.mailbox(), { unread: [], blocked: [to], allowed: [] });
+  });
+
+  test("a letter that nobody unlocks makes a drain incomplete, and holds up no other sender", async (t) => {
+    const [firm, stranger, partner] = [await firmWith("e"), await open(t, new Identity()), await open(t, new Identity())];
+    const [device, got] = [await open(t, await deviceOf("e")), [] as string[]];
+    await stranger.send(firm.toString(), `LNT\x01${"x".repeat(60)}`, { raw: true });
+    await partner.send(firm.toString(), "open");
+    await assert.rejects(async () => {
+      for await (const mail of device.receive({ untilEmpty: true })) got.push(text(mail));
+    }, LockedError);
+    await device.discard((from) => from === stranger.identity.toString());
+    assert.deepEqual([got, (await drain(device)).map(text)], [["open"], ["open"]]);
   });
 
   test("a reader with the identity's own key shares the mail with a device, and sees no unlock", async (t) => {

@@ -1,23 +1,24 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { describe, test } from "node:test";
-import { hex } from "@scure/base";
+import { base32nopad, hex } from "@scure/base";
 import { Busy, busyDigest } from "../src/busy.js";
 import * as chain from "../src/chain.js";
 import { absentHash, isGuess, liftAbove } from "../src/guess.js";
-import { formatIdentity, Identity, parseIdentity, seal } from "../src/identity.js";
+import { formatIdentity, Identity, openFor, parseIdentity, seal } from "../src/identity.js";
 import { DeviceRule, listDevices } from "../src/devicelist.js";
 import { confirms, Confirmation } from "../src/envelope.js";
 import { checkRun } from "../src/inbox.js";
 import { KeyList, rulesOf } from "../src/keylist.js";
+import { Ring } from "../src/locked.js";
 import * as mail from "../src/mail.js";
 import { mergeMoves, Move, moveDigest, Moves } from "../src/move.js";
 import { Census, Params, parseNetwork } from "../src/network.js";
 import { Prefix } from "../src/prefix.js";
 import { Certificate, Roster, signedBy, signedJointly, soonSignedBy, soundKey } from "../src/quorum.js";
 import { latest, Revision, revisionID } from "../src/revision.js";
-import { Grant } from "../src/signer.js";
-import { Unlock } from "../src/unlock.js";
+import { Grant, grantDigest } from "../src/signer.js";
+import { Unlock } from "../src/secrets.js";
 import { MissingError, Verifier } from "../src/verifier.js";
 import { bytes, type Codec, decode, digest, encode, InvalidError, uint, utf8 } from "../src/wire.js";
 
@@ -162,6 +163,27 @@ describe("devices with their own keys", () => {
     test(name, () => {
       const list = listDevices(network, rulesOf(lists.map((bytes: string) => read({ type: "KeyList", bytes }))));
       assert.deepEqual([list.devices.map(({ key }) => key), list.version], [places, version]);
+    });
+  }
+
+  const secretOf = (who: string) => new Identity(hex.decode(golden.identities.find(({ name }: any) => name === who).seed));
+  function deviceOf(firm: Identity, own: Identity): Identity {
+    const terms = { identity: firm.key, device: own.key, since: 7 };
+    return new Identity(own.seed, `lng1${base32nopad.encode(encode(Grant, { ...terms, signature: firm.sign(grantDigest(network, terms)) }))}`);
+  }
+
+  for (const { name, list, plaintext, opens, ...messages } of golden.unlocks) {
+    test(`an unlock ${name}`, async () => {
+      const [letter, { stream, after, payload }] = [messages.letter, messages.unlock].map((bytes) => read({ type: "Message", bytes }));
+      for (const who of ["laptop", "desk"]) {
+        const device = deviceOf(secretOf("firm"), secretOf(who));
+        const ring = new Ring(network, device, async () => [read({ type: "KeyList", bytes: list })]);
+        await ring.fetch();
+        const unlock = await ring.open({ data: payload, place: { stream, position: after }, after });
+        const place = { stream: letter.stream, position: letter.after };
+        const opened = unlock && (await openFor(network, device.key, place, letter.payload, { ...unlock, ...unlock.secrets[0]! }));
+        assert.equal(opened && hex.encode(opened), opens.includes(who) ? plaintext : undefined);
+      }
     });
   }
 });

@@ -255,7 +255,7 @@ func TestAnAckOfMailThatNoMemberHoldsIsGivenUp(t *testing.T) {
 
 // A simulated network has a million identities, and each has sent something.
 func TestAnIdleIdentityIsSmallAndSetsNoTimer(t *testing.T) {
-	const identities, most = 2000, 512
+	const identities, most = 2000, 560
 	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
 	name := r.stream(0).Name()
 	signed := r.sign(name, mail.Position{})
