@@ -20,7 +20,7 @@ type Subscription struct {
 
 // NewSubscription returns the name of the reading that a pass has opened.
 func NewSubscription(pass *Pass, device Device) Subscription {
-	return Subscription{Recipient: AddressOf(pass.Holder), Device: device, Nonce: sha256.Sum256(pass.Signature[:])}
+	return Subscription{Recipient: pass.Mailbox(), Device: device, Nonce: sha256.Sum256(pass.Signature[:])}
 }
 
 // Code implements the canonical encoding.

@@ -175,6 +175,7 @@ func (mb *Mailbox) list(r *reader, wanted int) {
 }
 
 // unseen reports whether an inbox has mail for a device that has come as far as some number.
+// A device with a key of its own counts as having acknowledged none, which only costs it audits.
 func unseen(e *stream.Entry, device mail.Device, number uint64) bool {
 	_, acknowledged := e.Acknowledged(device)
 	return max(number, acknowledged) < e.Head.Number && !e.Stream.IsRule()
