@@ -88,7 +88,7 @@ function rig(t: TestContext) {
     verify: async () => {},
   });
   Object.assign(section, { restraint: new Restraint(section) });
-  const identity = { key: zeros, sign: () => signature, signSoon: async () => signature } as unknown as Identity;
+  const identity = { key: zeros, signer: zeros, sign: () => signature, signSoon: async () => signature } as unknown as Identity;
   const window = new Window();
   let streams = 0;
   return {
