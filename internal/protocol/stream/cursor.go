@@ -102,14 +102,19 @@ type Cursors []Cursor
 // codeLast ends the encoding of an entry or a record. It adds nothing if there are no cursors.
 func (cs *Cursors) codeLast(c *wire.Coder) {
 	if c.Reading() && c.Remaining() > 0 || !c.Reading() && len(*cs) > 0 {
-		cs.Code(c)
+		cs.code(c)
 	}
 }
 
 // Code implements the canonical encoding, of at least one cursor.
 func (cs *Cursors) Code(c *wire.Coder) {
+	cs.code(c)
+	c.Require(cs.wellFormed(), "they are no cursors")
+}
+
+func (cs *Cursors) code(c *wire.Coder) {
 	var recipient quorum.PublicKey
-	if !c.Reading() {
+	if len(*cs) > 0 {
 		recipient = (*cs)[0].Recipient
 	}
 	recipient.Code(c)
