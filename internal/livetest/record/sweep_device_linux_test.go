@@ -132,6 +132,9 @@ func newDevice(u *user) *device {
 	}
 	must(0, os.MkdirAll(filepath.Join(d.home, u.name), 0o700))
 	u.copyDir(filepath.Join(u.identityDir(u.name), "identity.key"), filepath.Join(d.home, u.name, "identity.key"))
+	if u.keyed() {
+		d.takeKey()
+	}
 	if *sweepClocks {
 		d.ahead = []time.Duration{0, 2 * time.Minute, -2 * time.Minute, 3 * time.Second}[(u.made+len(u.name))%4]
 	}
@@ -236,7 +239,7 @@ func labelIn(payload []byte) (l label) {
 func (d *device) post(to string, size int, file bool) {
 	d.mu.Lock()
 	d.numbers[to]++
-	l := label{From: d.actor, To: to, Number: d.numbers[to]}
+	l := label{From: d.line(), To: to, Number: d.numbers[to]}
 	o := order{Do: sendMessage, To: d.id(to).String(), File: file}
 	if to == worker {
 		l, o.Group = asJob(l)
@@ -297,6 +300,7 @@ func (d *device) restore(s step) {
 	}
 	d.forget(func(m *sentMessage) bool { return !m.backedUp })
 	d.log(event{Actor: d.actor, What: restarted, Found: slices.Clone(d.unflushed)})
+	d.unlockOrphans()
 	d.start(s.reading)
 }
 
@@ -306,9 +310,15 @@ func (d *device) lose(s step) {
 	d.forget(func(*sentMessage) bool { return true })
 	d.log(event{Actor: d.actor, What: judge.Removed})
 	d.lost.Store(d.actor, true)
+	d.unlockOrphans()
 	u := d.user
 	if u.devices = slices.DeleteFunc(u.devices, func(other *device) bool { return other == d }); len(u.devices) == 0 {
 		u.addDevice(s.reading)
+	}
+	if u.keyed() {
+		u.own("--remove", d.key)
+		d.steal(userNames[s.to])
+		return
 	}
 	u.devices[0].demand(order{Do: removeDevice, Key: d.key})
 }

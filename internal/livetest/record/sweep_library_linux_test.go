@@ -55,6 +55,7 @@ func playPuppet(dir string) {
 	c, err := client.Open(client.Config{
 		Network: must(node.ReadNetwork(os.Getenv("LANTERNET_NETWORK"))),
 		Secret:  must(node.ReadKey(filepath.Join(dir, "identity.key"))), Dir: filepath.Join(dir, "library"),
+		Grant: grantIn(dir),
 	})
 	p := &puppet{ctx: context.Background(), Client: c, works: filepath.Base(dir) == worker}
 	p.exitOn(err)

@@ -159,6 +159,8 @@ type cast struct {
 	arrived sync.Map // the IDs that were read
 	lost    sync.Map // by actor
 	ids     services // which demands one ID for each message
+
+	unlocking sync.WaitGroup
 }
 
 // user is an identity, all of whose devices run one kind of program.
@@ -213,6 +215,7 @@ func (c *cast) play(history []step) {
 func (c *cast) finish() {
 	c.log(event{Actor: "script", What: note, Detail: "the history has ended"})
 	each(c.devices(), func(d *device) { d.demand(order{Do: finishSending}) })
+	c.unlocking.Wait()
 	each(c.devices(), func(d *device) { d.close(); d.start(notReading); d.demand(order{Do: finishReading}) })
 	until(deadline, func() bool { // A gateway does not say when it has given all.
 		failed := judge.Judge(append(c.soFar(), c.deadJobs()...)).Failed
@@ -241,12 +244,14 @@ func (u *user) addDevice(reading string) {
 	d := newDevice(u)
 	u.devices = append(u.devices, d)
 	d.start(notReading)
-	answer := d.demand(order{Do: enrol})
-	if further := u.made > 1; answer.Unlisted != further {
-		u.wrong(d.actor, "its first reading was refused as unlisted: %v", answer.Unlisted)
+	if !u.keyed() {
+		answer := d.demand(order{Do: enrol})
+		if further := u.made > 1; answer.Unlisted != further {
+			u.wrong(d.actor, "its first reading was refused as unlisted: %v", answer.Unlisted)
+		}
+		d.key = answer.Key
 	}
-	u.log(event{Actor: d.actor, What: judge.Listed, Detail: answer.Key})
-	d.key = answer.Key
+	u.log(event{Actor: d.actor, What: judge.Listed, Detail: d.key})
 	d.read(reading)
 	d.backUp(step{})
 }

@@ -1,6 +1,6 @@
 // An application of the TypeScript client, which takes the orders of the sweep as playPuppet does.
 
-import { readFileSync, writeSync } from "node:fs";
+import { existsSync, readFileSync, writeSync } from "node:fs";
 import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
@@ -36,9 +36,10 @@ function exitOn(error) {
 }
 
 const dir = process.argv[2];
+const grant = existsSync(join(dir, "grant.txt")) ? readFileSync(join(dir, "grant.txt"), "utf8") : undefined;
 const client = await Client.open({
   network: parseNetwork(readFileSync(process.env.LANTERNET_NETWORK, "utf8")),
-  identity: new Identity(Uint8Array.from(Buffer.from(readFileSync(join(dir, "identity.key"), "utf8").trim(), "hex"))),
+  identity: new Identity(Uint8Array.from(Buffer.from(readFileSync(join(dir, "identity.key"), "utf8").trim(), "hex")), grant),
   store: directoryStore(join(dir, "typescript")),
   onTrouble: (error) => console.error(new Date().toISOString(), String(error)),
 }).catch(exitOn);
