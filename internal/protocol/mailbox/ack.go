@@ -52,11 +52,6 @@ func (mb *Mailbox) Acknowledge(id call.ID, request call.Acknowledge) {
 	}
 }
 
-// PursueDrops asks for the drops that the acknowledgements of a client's question allow.
-func (mb *Mailbox) PursueDrops(host quota.Host, acks []mail.Ack) {
-	mb.dropper.pursue(host, acks, func(error) {}) // the client asks until it has its answer
-}
-
 func (mb *Mailbox) finish(id call.ID, err error) {
 	if err != nil {
 		mb.Env.Refuse(id, err)

@@ -41,6 +41,17 @@ func newDropper(member *delivery.Member) *dropper {
 	return &dropper{Member: member, changed: map[stream.Slot]time.Time{}, relisted: map[address.Address]*stream.Listing{}}
 }
 
+// Drops is what other packages may ask of a dropper.
+type Drops struct{ dropper *dropper }
+
+// Tick asks for the drops that are overdue.
+func (d Drops) Tick() { d.dropper.tick() }
+
+// Pursue asks for the drops that the acknowledgements of a client's question allow.
+func (d Drops) Pursue(host quota.Host, acks []mail.Ack) {
+	d.dropper.pursue(host, acks, func(error) {}) // the client asks until it has its answer
+}
+
 // touched follows a change of an inbox.
 func (d *dropper) touched(slot stream.Slot, e *stream.Entry) {
 	recipient := e.Stream.Recipient

@@ -75,8 +75,8 @@ var errRolledBack = fmt.Errorf(
 // Subscribed reports whether a call is a reader's that is being served.
 func (mb *Mailbox) Subscribed(id call.ID) bool { return mb.readers[id] != nil }
 
-// Tick asks for the drops that are overdue.
-func (mb *Mailbox) Tick() { mb.dropper.tick() }
+// Drops returns what has the section agree to drop mail.
+func (mb *Mailbox) Drops() Drops { return Drops{mb.dropper} }
 
 // Hangup forgets a client's call.
 func (mb *Mailbox) Hangup(id call.ID) {
