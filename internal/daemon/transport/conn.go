@@ -18,6 +18,8 @@ const (
 	headerBytes = 4
 	// goodbyeFlag is set in the length of a goodbye: see strangers.go.
 	goodbyeFlag = 1 << 30
+	// answerFlag is set in the length of a frame that is owed no keepalive: see keepalive.go.
+	answerFlag = 1 << 29
 	// chunkBytes is the most that is encrypted ahead of the socket. It fits a message of the largest size.
 	chunkBytes = 96 << 10
 	// recordBytes is the most that goes into one TLS record. The peer keeps a buffer
@@ -44,6 +46,7 @@ type conn struct {
 
 	unanswered wait // since a write after which nothing has come
 	owing      wait // since a read after which nothing has been written
+	quiet      wait // since the last write, or the last sign that the peer was still reading one
 
 	framesIn  atomic.Uint32
 	framesOut uint32 // belongs to the transport's lock
@@ -81,18 +84,22 @@ func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver fun
 			continue
 		}
 		stamped = false
-		c.unanswered.end()
 		if header == keepalive.flag {
+			c.quiet.restart()
+			c.unanswered.end()
 			continue
 		}
-		c.owing.begin()
+		c.unanswered.end()
+		body := frameBytes{c, header&answerFlag != 0}
+		body.noteOwed()
+		header &^= answerFlag
 		size := header &^ goodbyeFlag
 		if size > core.MaxFrame {
 			return fmt.Errorf("a frame of %d bytes is too large", size)
 		}
 		await(c, int(size))
 		c.touch()
-		frame, err := c.readFrame(int(size), arriving)
+		frame, err := c.readFrame(body, int(size), arriving)
 		if err == nil {
 			deliver(item{frame, header - size})
 		}
@@ -106,9 +113,9 @@ func (c *conn) read(arriving *budget, await func(c *conn, size int), deliver fun
 }
 
 // readFrame allocates at most twice what has really arrived.
-func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
+func (c *conn) readFrame(body frameBytes, size int, arriving *budget) ([]byte, error) {
 	frame := make([]byte, min(size, smallFrame))
-	_, err := io.ReadFull(frameBytes{c}, frame)
+	_, err := io.ReadFull(body, frame)
 	for err == nil && len(frame) < size {
 		have := len(frame)
 		more := min(have, size-have)
@@ -118,7 +125,7 @@ func (c *conn) readFrame(size int, arriving *budget) ([]byte, error) {
 		grown := make([]byte, have+more)
 		copy(grown, frame)
 		frame = grown
-		_, err = io.ReadFull(frameBytes{c}, frame[have:])
+		_, err = io.ReadFull(body, frame[have:])
 	}
 	if size > smallFrame {
 		arriving.arrived(c)

@@ -81,9 +81,8 @@ func (t *Transport) pump(p *peer) {
 		if frames[0].flag != goodbyeFlag { // which is always written alone
 			c.used, c.framesOut = t.sent.Load()+1, c.framesOut+uint32(len(frames))
 			c.touch()
-			c.unanswered.begin()
 		}
-		c.owing.end()
+		c.noteWrite(frames, size)
 		t.mu.Unlock()
 		if headerBytes+size > chunkBytes { // with its timestamp
 			go t.finish(p, c, frames)
