@@ -17,7 +17,7 @@ import (
 )
 
 // pairBytes is what a recent write costs in memory besides its key and value.
-const pairBytes = 80
+const pairBytes = 88
 
 // writes are the latest value of some keys, where nil is a deletion.
 type writes struct {

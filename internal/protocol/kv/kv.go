@@ -3,6 +3,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/tidwall/btree"
 )
@@ -62,11 +63,27 @@ type Memory struct {
 	tree *btree.BTreeG[pair]
 }
 
-type pair struct{ key, value []byte }
+// pair holds the start of its key, which settles most comparisons without a miss in the CPU's cache.
+type pair struct {
+	start      uint64
+	key, value []byte
+}
+
+func newPair(key, value []byte) pair {
+	var start [8]byte
+	copy(start[:], key)
+	return pair{binary.BigEndian.Uint64(start[:]), key, value}
+}
+
+func less(a, b pair) bool {
+	if a.start != b.start {
+		return a.start < b.start
+	}
+	return bytes.Compare(a.key, b.key) < 0
+}
 
 // NewMemory returns an empty store.
 func NewMemory() *Memory {
-	less := func(a, b pair) bool { return bytes.Compare(a.key, b.key) < 0 }
 	return &Memory{btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true})}
 }
 
@@ -75,23 +92,23 @@ func (m *Memory) Clone() *Memory { return &Memory{m.tree.Copy()} }
 
 // Get implements Store.
 func (m *Memory) Get(key []byte) ([]byte, bool) {
-	p, ok := m.tree.Get(pair{key: key})
+	p, ok := m.tree.Get(newPair(key, nil))
 	return p.value, ok
 }
 
 // Put implements Store.
-func (m *Memory) Put(key, value []byte) { m.tree.Set(pair{key, value}) }
+func (m *Memory) Put(key, value []byte) { m.tree.Set(newPair(key, value)) }
 
 // Swap is Put, and returns the value that was there.
 func (m *Memory) Swap(key, value []byte) (old []byte, ok bool) {
-	p, ok := m.tree.Set(pair{key, value})
+	p, ok := m.tree.Set(newPair(key, value))
 	return p.value, ok
 }
 
 // Delete implements Store.
-func (m *Memory) Delete(key []byte) { m.tree.Delete(pair{key: key}) }
+func (m *Memory) Delete(key []byte) { m.tree.Delete(newPair(key, nil)) }
 
 // Scan implements Store.
 func (m *Memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
-	m.tree.Ascend(pair{key: lo}, func(p pair) bool { return bytes.Compare(p.key, hi) < 0 && visit(p.key, p.value) })
+	m.tree.Ascend(newPair(lo, nil), func(p pair) bool { return bytes.Compare(p.key, hi) < 0 && visit(p.key, p.value) })
 }
