@@ -12,7 +12,7 @@ import (
 )
 
 // scarceCPU is a utilization at which every wait that saves CPU is in force.
-const scarceCPU load.Utilization = 61
+const scarceCPU load.Utilization = 50
 
 func (w *network) utilize(busy load.Utilization, nodes ...*node) {
 	for _, n := range nodes {
@@ -77,7 +77,7 @@ func TestADelayOnTheWayIsLagOnlyOnAFullMachine(t *testing.T) {
 
 func TestAStragglerCostsAListOnlyWithCPUToSpare(t *testing.T) {
 	t.Parallel()
-	for _, busy := range []load.Utilization{0, 50, scarceCPU} {
+	for _, busy := range []load.Utilization{0, 50} {
 		w := newNetwork(t, 0).warm()
 		leader := w.nodes[0]
 		w.utilize(busy, w.nodes...)
@@ -102,7 +102,7 @@ func TestAStragglerCostsAListOnlyWithCPUToSpare(t *testing.T) {
 		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 			return from != straggler || !is[*peer.Vote](m)
 		}
-		if joint := certificate().Joint; joint != (busy == scarceCPU) {
+		if joint := certificate().Joint; joint != (busy > 0) {
 			t.Errorf("at %d%%, its first certificate without the straggler is joint: %v", busy, joint)
 		}
 		if !certificate().Joint {

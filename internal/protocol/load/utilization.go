@@ -15,10 +15,9 @@ type Utilization uint8
 const Full Utilization = 100
 
 const (
-	// Up to ample there is CPU to spare. From moderate on, a machine of half the speed has little left for a handover.
-	ample, moderate Utilization = 20, 35
-	// From scarce on, saving CPU comes before the slowest receipts. By scarcest the waits for that are at their longest.
-	scarce, scarcest Utilization = 60, 75
+	// Up to ample there is CPU to spare. From moderate on, a machine of half the speed has little left for a handover,
+	// and at halfFull it has nearly none.
+	ample, moderate, halfFull Utilization = 20, 30, 40
 	// A machine that is burdened, and leastExcess busier than the median, is no place for a leader.
 	burdened, leastExcess = 45, 12
 	// The excess is a mean over about so many readings, of up to mostExcess each. So one reading is never enough.
@@ -33,7 +32,7 @@ const (
 	promptTrips, promptWait = 3, 500 * time.Millisecond
 	// At a moderate load it may take thriftyTrips, up to thriftyWait, which keeps nearly all receipts within 800 ms.
 	thriftyTrips, thriftyWait = 5, 600 * time.Millisecond
-	// Where CPU is scarce they miss that anyway, and a receipt may take up to longestTrips or longestTarget.
+	// Beyond that, room for a fault comes first, and a receipt may take up to longestTrips or longestTarget.
 	longestTrips, longestTarget = 7, time.Second
 )
 
@@ -105,7 +104,7 @@ func (g *Gauge) ramp(now time.Time, from, to Utilization, wait time.Duration) ti
 }
 
 // Scarce reports whether saving CPU is worth a further round trip.
-func (g *Gauge) Scarce(now time.Time) bool { return g.ramp(now, scarce, scarcest, time.Second) > 0 }
+func (g *Gauge) Scarce(now time.Time) bool { return g.Thrift(now, time.Second) >= time.Second/2 }
 
 // Target returns how long a receipt may take, given the round trips to a quorum and to most members. A message waits
 // for a batch only for as long as its receipt would still meet that.
@@ -113,5 +112,5 @@ func (g *Gauge) Target(now time.Time, toQuorum, toMost time.Duration) time.Durat
 	prompt := min(promptTrips*toMost, max(promptWait, (promptTrips-1)*toMost+toQuorum))
 	thrifty := max(min(thriftyTrips*toMost, thriftyWait), prompt)
 	longest := max(min(longestTrips*toMost, longestTarget), thrifty)
-	return prompt + g.Thrift(now, thrifty-prompt) + g.ramp(now, scarce, scarcest, longest-thrifty)
+	return prompt + g.Thrift(now, thrifty-prompt) + g.ramp(now, moderate, halfFull, longest-thrifty)
 }

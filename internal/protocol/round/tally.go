@@ -239,11 +239,8 @@ func (r *Rounds) worthRemaking(round *round) bool {
 // grace is how long to wait for the last signers. When the machines are busy, a list would only make them busier.
 func (r *Rounds) grace(round *round) time.Duration {
 	least := max(minGrace, r.panel.takes/10, min(claimGrace*time.Duration(len(round.items)), maxClaimGrace))
-	grace := least + r.env.Gauge.Thrift(r.env.Now, r.panel.farthest/2)
-	if r.env.Gauge.Scarce(r.env.Now) || r.env.Lagging() { // a few long waits raise the peak on an idle machine too
-		grace += load.Stretch(r.env.Peak())
-	}
-	return grace
+
+	return least + r.env.Gauge.Thrift(r.env.Now, r.panel.farthest/2) + load.Stretch(r.env.Peak())
 }
 
 func (r *Rounds) finish(round *round, certificate quorum.Certificate) {
