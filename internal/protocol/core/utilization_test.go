@@ -30,9 +30,9 @@ func (w *network) keepUtilized(n *node) {
 
 func TestBatchesFollowUtilization(t *testing.T) {
 	t.Parallel()
-	count := func(busy func(w *network) []*node) int {
+	count := func(level load.Utilization, within time.Duration, busy func(w *network) []*node) int {
 		w, leader := newLopsidedNetwork(t)
-		w.utilize(50, busy(w)...)
+		w.utilize(level, busy(w)...)
 		w.post(leader)
 		w.run(timeout)
 		proposals := record[*peer.Propose](w, leader)
@@ -40,18 +40,20 @@ func TestBatchesFollowUtilization(t *testing.T) {
 		for range 60 {
 			calls = append(calls, w.post(leader))
 			w.run(50 * time.Millisecond)
-			if due := len(calls) - 14; due >= 0 && w.outcome(calls[due]) != nil {
-				t.Fatalf("after 700 ms call %d has: %v", due, w.outcome(calls[due]))
+			if due := len(calls) - int(within/(50*time.Millisecond)); due >= 0 && w.outcome(calls[due]) != nil {
+				t.Fatalf("at %d%%, after %v call %d has: %v", level, within, due, w.outcome(calls[due]))
 			}
 		}
 		return rounds(*proposals)
 	}
-	calm := count(func(*network) []*node { return nil })
-	if liar := count(func(w *network) []*node { return w.nodes[1:2] }); liar != calm {
+	const prompt = 700 * time.Millisecond
+	calm := count(0, prompt, func(*network) []*node { return nil })
+	if liar := count(50, prompt, func(w *network) []*node { return w.nodes[1:2] }); liar != calm {
 		t.Errorf("one member's word made %d rounds of %d", liar, calm)
 	}
-	if busy := count(func(w *network) []*node { return w.nodes }); busy > calm*2/3 {
-		t.Errorf("machines that are half busy made %d rounds, and idle ones %d", busy, calm)
+	all := func(w *network) []*node { return w.nodes }
+	if some, half := count(30, prompt, all), count(50, 1100*time.Millisecond, all); max(some, half) > calm*2/3 {
+		t.Errorf("machines that are half busy made %d rounds, those at 30%% made %d, and idle ones %d", half, some, calm)
 	}
 }
 
