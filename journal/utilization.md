@@ -29,12 +29,14 @@ Its tunnel then had no priority, which is harsher than real machines proved to b
 | One more try before a list, and spares as signers | 102 | 18,704 | Collapsed at 30 s |
 | A frame's delay on its way counts as lag on a full machine | 104 | 18,462 | 8,600 frames a second at the full rate, and no mail late through all the faults |
 
-On real machines of one core, rounds fell from 310 a second to 122, and frames for a message from 51 to 30. With 800 ms the quiet p99 was over 1 s on poor machines of two cores, so the target became 680 ms, and more only beyond 45%. It has [since been lowered](#a-machine-that-is-half-idle).
+On real machines of one core, rounds fell from 310 a second to 122, and frames for a message from 51 to 30. With 800 ms the quiet p99 was over 1 s on poor machines of two cores, so the target became 680 ms, and more only beyond 45%. It was [then lowered](#a-machine-that-is-half-idle), which lost, and [is now higher](#room-comes-first).
 
 **The timestamps were taken out, and put back.** On real machines only one frame in 300 was held up unseen for 150 ms, and only at machines whose lag was high anyway. One real run without them held as well as any.
 But the simulator collapses without them, to 7 receipts a second, once packets alone fill one machine. They count only from 85%, since a fellow can feign a delay. A median over all fellows would need no such limit, but after an outage every connection delivers old frames at once.
 
 ## A machine that is half idle
+
+**This rule lost on real machines, and is gone.** Only the hypervisor's share is still left out.
 
 On [100 machines](where-the-time-goes.md#on-100-machines) that were 51% busy, the rule aimed at 757 ms, and p99 was 1,049. A message's last batch uses up all its slack, so p99 is the target and whatever goes wrong after that.
 The largest such thing was a straggler: 90 ms of grace, and then a second round for the joint signature.
@@ -67,6 +69,37 @@ Full machines are as they were. `make flat` had 45 and 198 receipts a second in 
 
 **It fails on fuller machines.** At 300 µs a packet, which the node pays itself, they were 51 to 58% busy on average and the slowest over 60%. The old rule's p99 was 1,028 and 1,170 ms, and the new one's 1,008.
 Halving the grace gave 988 and 1,414 there, so it stayed. `vm2` loses 0.4% of its packets, which alone gives a p99 of 770 to 800 ms on idle machines, and 91% of joint rounds where real ones now have 99%.
+
+## Room comes first
+
+That rule then ran on 260 machines, and [the stand-in failed](the-climb.md). It was worse in the quiet stretch too, even in the p99 for which it had paid.
+
+| Quiet | 100 machines, the old rule | 260 machines, the prompt one |
+|---|---|---|
+| p50, p99 (ms) | 704, 1,049 | 644, 1,331 |
+| Rounds and frames for a message | 0.46, 33 | 0.76, 44 |
+| CPU for a message (ms) | 35 | 44 |
+| Waits for a CPU, in the slowest 1% | 7% | 28% |
+
+Our mistakes:
+
+- **We tuned it on the simulated machines where it won,** and set aside the run with 300 µs a packet, where it did not. Real ones are like the latter. A frame costs their tunnels 0.7 ms, and the slowest tenth are twice as busy as the median. So more rounds filled those, and their waits became the p99.
+- **`Scarce` had other callers.** To move it from 28% to 60% also switched off the withheld offers, and the dropping of offers that are under way, on most machines. Both guard the healing.
+
+Now the target is 600 ms at 30% busy, and 1 s from 40%. `Scarce` holds from 25%, and slack and stretch add up again. This is the simulator's `tunnelled` hardware, with 8 machines for 50 s, and one run each:
+
+| | p50 (ms) | p99 | Rounds | Frames | Busy |
+|---|---|---|---|---|---|
+| The prompt rule, with the outbox's two thirds | 631 | 859 | 0.69 | 36 | 57% |
+| **Now** | 851 | 1,194 | 0.32 | 22 | 44% |
+
+So such machines miss the p99 of 800 ms by rule.
+
+**The outbox may use two thirds of the slack,** and not half, since what it leaves goes to the inbox. A model of 40 sections with 220 ms of slack gave 0.683 rounds a message for a half, 0.662 for 0.6, 0.650 for 0.7 and 0.655 for all.
+On real processes rounds fell from 22.1 a second to 20.8. It gets at most 350 ms, because members take a leader for late after about 650.
+
+**Not built: batches of 2 s where a third of the voters are over 80% busy.** Only the leader sees the votes. Its members would find it late, and take their turns after 5 s, which a receipt of 2 s and an unhurried release just reach.
+A hostile third could also give that word. The lag already lengthens batches by up to 2.3 s, and the timeouts with them. In the failed healing it was questions that filled the machines, and rounds had already fallen by a quarter.
 
 ## The certificate under jitter
 

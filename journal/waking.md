@@ -93,6 +93,39 @@ Within those, allocation is 8.5% and the lab's meters are 4%. In the profile bef
 A message has 0.85 rounds, 19 syncs and 58 turns, and the members check about 100 signatures for it. Fewer rounds need longer batches, and those already use all the time that the p99 leaves.
 So the rest must come from fewer members who check and store each message, which is a change to the defences.
 
+## A second look
+
+Two builds ran side by side on five cores and an ext4 disk. Each had 120 nodes at the stand-in's load for 60 s, and the figures are of the last 40. Two copies of one build differed by 1%. The machine has no counters of instructions.
+
+| Each by itself, in one pair | Before | After | |
+|---|---|---|---|
+| Compiling with a profile of 120 nodes: ms a message | 30.6 | 31.0 | **Failed** again |
+| The first 8 bytes of each recent key, in its tree's node: ms a message | 27.1 | 26.6 | Kept |
+| No keepalive after a probe's answer: packets a second among 60 idle nodes | 138 | 117 | Kept. Under load it was within the noise: 3,225 and 3,220. |
+| Both of those, and [more slack for the outbox](utilization.md#room-comes-first): ms a message | 27.1 | 26.1 | |
+
+| Share of the nodes' CPU | |
+|---|---|
+| Checking signatures | 16% |
+| Changing boxes | 9% |
+| Writing frames, with the lab's delay | 9% |
+| The scheduler and the monitor | 9% |
+| Votes: a share, a nonce and a plain signature | 7% |
+| Reading frames | 7% |
+| The log | 6% |
+| Collecting and sweeping | 4% |
+| Decoding | 3% |
+
+Allocation is a tenth, within those, and no caller has over 0.7%. About 45% goes with the number of rounds. These would wake members less, and were only argued:
+
+| Design | Why not |
+|---|---|
+| All sections open rounds on one clock's beat, so that a certificate arrives just before the next | A beat must outlast a round. At 170 ms that gives the rounds and the waits of today's deadlines. |
+| One spare voter, and not two | 2% of the CPU, for a hedge whenever two members stall. |
+| Checking releases in larger batches | Only the doublings are shared, which is under 1%. |
+| Parcels that wait to share a frame | A leader sends each neighbour about 4 a second. A wait of 100 ms at each of 4.5 hops would save one frame in 30. |
+| A vote that carries TCP's acknowledgement of its proposal | It does so by itself on a real path. The lab delays a frame before it is written, so there the kernel's 40 ms pass first for all but the nearest members. |
+
 ## One busy section
 
 `speed-hot.json` waits for the machine's CPU, since its 200 nodes share the cores.
