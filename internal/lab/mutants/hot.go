@@ -35,6 +35,14 @@ func darkBugs() []mutant {
 		"f.silent = slices.DeleteFunc(f.silent, sent);", "f.silent = nil;",
 		inPackage("protocol/core", "ASlowDestination/IsAskedIfAny"), "holders asked wide",
 	}, {
+		"dark: a nonce goes with one probe", "internal/protocol/outage/prober.go",
+		"\tp.probed = p.Env.Now", "p.probed, p.audits = p.Env.Now, nil",
+		inPackage("protocol/core", "Outage/IfProbesAreLost"), "the members took",
+	}, {
+		"dark: a longer timeout puts a turn anywhere", "internal/protocol/outbox/turns.go",
+		"timer.Earlier(t.lastTurn, t.Env.Now).Add(lap)", "t.lastTurn",
+		inPackage("protocol/core", "Outage/WhileTheTimeoutVaries"), "the members took",
+	}, {
 		"dark: nothing excuses a turn", "internal/protocol/outbox/turns.go",
 		", t.dispatcher.auditor.Excused(d.stream.Recipient):", ":",
 		inPackage("protocol/core", "Outage/CostsNoTurns"), "the members took up",

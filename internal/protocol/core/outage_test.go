@@ -73,6 +73,8 @@ func TestOutage(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T, *outage){
 		"CostsNoTurnsOnEitherSide":           costsNoTurns,
+		"CostsNoTurnsIfProbesAreLost":        probesAreLost,
+		"CostsNoTurnsWhileTheTimeoutVaries":  timeoutVaries,
 		"OldExcusesDelayNoMail":              oldExcusesDelayNoMail,
 		"ALoadedLeaderDialsFewStandbys":      loadedLeaderDialsFew,
 		"ACutOffTheRouteExcusesNoTurn":       cutOffTheRoute,
@@ -106,6 +108,41 @@ func costsNoTurns(t *testing.T, w *outage) {
 	if w.run(realLap); w.takeovers() > before || wide > 0 {
 		t.Errorf("the members took up %d outboxes, and sent %d wide packets", w.takeovers()-before, wide)
 	}
+}
+
+// excusesAll demands that some time in an outage costs no turn, once the first excuses have come.
+func (w *outage) excusesAll(meanwhile func()) {
+	w.dark = w.sections[3]
+	w.sendTo(0, 3, 1)
+	w.run(20 * time.Second)
+	before := w.takeovers()
+	if meanwhile(); w.takeovers() > before {
+		w.Errorf("the members took %d turns", w.takeovers()-before)
+	}
+}
+
+func probesAreLost(_ *testing.T, w *outage) {
+	w.excusesAll(func() {
+		pass, probes := w.pass, 0
+		w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+			if answer, ok := m.(*peer.Answer); ok && to == w.leader.Key {
+				if _, dark := peer.DecodeAs[*peer.Darkness](answer.Body); dark {
+					probes++
+					return probes%2 == 0
+				}
+			}
+			return pass(from, to, m)
+		}
+		w.run(realLap)
+	})
+}
+
+func timeoutVaries(_ *testing.T, w *outage) {
+	w.excusesAll(func() {
+		for i := range 10 {
+			w.runStrained(time.Duration(8+i%3*2)*time.Millisecond, 3*time.Second, w.sections[0]...)
+		}
+	})
 }
 
 // The leader excuses the turns truly during the outage. It then shows its last certificate to whoever asks, as it

@@ -15,10 +15,10 @@ type underWay struct {
 	recordings map[stream.Slot]*recording // the Inbox's own map
 }
 
-// ignores reports whether a loaded node may ignore an offer. An attempt without its certificate may be a liar's, so
+// ignores reports whether a busy node may ignore an offer. An attempt without its certificate may be a liar's, so
 // it counts only against an offer that a member has passed on, and for which that member will stand in.
 func (u *underWay) ignores(m *peer.Parcel, passed bool) bool {
-	if len(m.Messages) > 0 || !u.env.Loaded() {
+	if busy := u.env.Loaded() || u.env.Gauge.Strained(u.env.Now); len(m.Messages) > 0 || !busy {
 		return false
 	}
 	if r := u.recordings[stream.SlotOf(mail.Inbox, m.Stream)]; r != nil && r.Position.Number >= m.Number {

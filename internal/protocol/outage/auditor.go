@@ -30,6 +30,7 @@ type Auditor struct {
 	submit func(quorum.PublicKey, *peer.AskExcuse)
 
 	reported map[cut]time.Time // by the leader, perhaps with a certificate of long ago
+	late     time.Time         // when the member was last given accepted mail
 	draw     env.Timer
 	turn     time.Time // the member's next
 
@@ -51,18 +52,30 @@ func NewSource(member *delivery.Member) (*Auditor, *Prober) {
 	return a, p
 }
 
-// Plan says when the member's next turn is.
+// Plan says when the member's next turn is. A nonce stays if it is still recent enough then.
 func (a *Auditor) Plan(turn time.Time) {
-	a.turn, a.nonce, a.fresh = turn, peer.Nonce{}, nil
+	if a.turn = turn; a.fresh == nil || turn.Sub(a.drawn) > leadTimeouts*a.Env.Timeout() {
+		a.nonce, a.fresh = peer.Nonce{}, nil
+	}
 	a.Env.Stop(&a.draw)
 	a.planDraw()
 }
 
-// planDraw sets the timer for the nonce, but only during an outage.
+// Expect says when the member was last given accepted mail, which is late already. Its leader is probing for that, and
+// a nonce that waited for the first certificate would miss the first few turns.
+func (a *Auditor) Expect(accepted time.Time) {
+	if accepted.After(a.late) {
+		a.late = accepted
+		a.planDraw()
+	}
+}
+
+// planDraw sets the timer for the nonce, but only during what may be an outage.
 func (a *Auditor) planDraw() {
 	maps.DeleteFunc(a.reported, func(_ cut, at time.Time) bool { return a.Env.Now.Sub(at) >= reportedFor })
 	pending := a.draw.Running() || a.fresh != nil
-	if len(a.reported) == 0 || pending || a.skipped == maxSkipped || !a.turn.After(a.Env.Now) {
+	calm := len(a.reported) == 0 && a.Env.Now.Sub(a.late) >= leadTimeouts*a.Env.Timeout()
+	if calm || pending || a.skipped == maxSkipped || !a.turn.After(a.Env.Now) {
 		return
 	}
 	a.Env.Set(&a.draw, max(a.turn.Sub(a.Env.Now)-leadTimeouts*a.Env.Timeout(), 0), func() {
@@ -108,7 +121,7 @@ func (a *Auditor) StartTurn() {
 	default:
 		a.lapse = "turn: unexcused, only other cuts certified"
 	}
-	if a.excused != nil && a.Env.Now.Sub(a.drawn) > (leadTimeouts+1)*a.Env.Timeout() { // the node has been paused
+	if a.excused != nil && a.Env.Now.Sub(a.turn) > a.Env.Timeout() { // the node has been paused
 		a.excused, a.lapse = nil, "turn: unexcused, nonce too old"
 	}
 	if a.skipped++; len(a.excused) == 0 {

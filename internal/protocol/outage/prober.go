@@ -27,24 +27,27 @@ type Prober struct {
 	auditor *Auditor
 
 	cuts   map[cut]*known
-	audits []audit // since the last probes
+	audits []*audit // for the turns that are yet to come
 	probed time.Time
 }
 
 // known is when a cut was last certified, and when the members were last told.
 type known struct{ certified, announced time.Time }
 
+// audit is a member's nonce. It goes with each probe until that member's turn, since any one may be lost.
 type audit struct {
 	member quorum.PublicKey
 	nonce  peer.Nonce
+	at     time.Time
+	shown  []cut
 }
 
 // AskExcuse takes a member's nonce for the next probes.
 func (p *Prober) AskExcuse(from quorum.PublicKey, m *peer.AskExcuse) {
 	roster := p.Atlas.Own().Roster
-	p.audits = slices.DeleteFunc(p.audits, func(a audit) bool { return a.member == from || !roster.Has(a.member) })
+	p.audits = slices.DeleteFunc(p.audits, func(a *audit) bool { return a.member == from || !roster.Has(a.member) })
 	if roster.Has(from) {
-		p.audits = append(p.audits, audit{from, m.Nonce})
+		p.audits = append(p.audits, &audit{member: from, nonce: m.Nonce, at: p.Env.Now})
 	}
 }
 
@@ -65,15 +68,17 @@ func (p *Prober) current(k *known) bool {
 	return p.Env.Now.Sub(k.certified) < cutTimeouts*p.Env.Timeout()
 }
 
-// Probe probes the routes to some addresses whose mail is overdue, unless it has within a timeout.
+// Due reports whether a timeout has passed since the last probes.
+func (p *Prober) Due() bool { return p.Env.Now.Sub(p.probed) >= p.Env.Timeout() }
+
+// Probe probes the routes to some addresses whose mail is late.
 // When a cut ends it calls opened, with a test for the addresses behind that cut.
 func (p *Prober) Probe(overdue []address.Address, opened func(behind func(address.Address) bool)) {
-	if p.Env.Now.Sub(p.probed) < p.Env.Timeout() {
-		return
-	}
 	maps.DeleteFunc(p.cuts, func(_ cut, k *known) bool { return !p.current(k) })
-	audits := p.audits
-	p.probed, p.audits = p.Env.Now, nil
+	oldest := p.Env.Now.Add(-leadTimeouts * p.Env.Timeout())
+	p.audits = slices.DeleteFunc(p.audits, func(a *audit) bool { return a.at.Before(oldest) })
+	audits := slices.Clone(p.audits)
+	p.probed = p.Env.Now
 	probe := &peer.Probe{Nonces: []peer.Nonce{p.drawNonce()}} // or a relay could answer with an old certificate
 	for _, a := range audits {
 		probe.Nonces = append(probe.Nonces, a.nonce)
@@ -123,7 +128,7 @@ func (p *Prober) open(to address.Address, opened func(func(address.Address) bool
 
 // share notes a certificate, and shows it to the members whose nonces it covers. All others hear of a new cut, so that
 // they ask in time for their turns.
-func (p *Prober) share(m *peer.Darkness, audits []audit) {
+func (p *Prober) share(m *peer.Darkness, audits []*audit) {
 	now, news := p.Env.Now, false
 	for _, c := range cutsOf(m) {
 		if p.cuts[c] == nil && len(p.cuts) < maxCuts {
@@ -137,8 +142,16 @@ func (p *Prober) share(m *peer.Darkness, audits []audit) {
 			k.announced, news = now, true
 		}
 	}
+	var askers []quorum.PublicKey
+	for _, a := range audits {
+		for _, c := range cutsOf(m) {
+			if !slices.Contains(a.shown, c) && len(a.shown) < maxCuts {
+				a.shown, askers = append(a.shown, c), append(askers, a.member)
+			}
+		}
+	}
 	shown := slices.DeleteFunc(slices.Clone(p.Atlas.Own().Members), func(node chain.Node) bool {
-		return !news && !slices.ContainsFunc(audits, func(a audit) bool { return a.member == node.Key })
+		return !news && !slices.Contains(askers, node.Key)
 	})
 	p.Env.SendAll(shown, m)
 	p.auditor.take(m)

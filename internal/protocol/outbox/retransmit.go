@@ -9,7 +9,9 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/load"
+	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // The coordinator offers what is overdue to one member after another, and so finds an honest one within eleven.
@@ -150,13 +152,21 @@ func (c *coordinator) retransmit() {
 	}
 }
 
-// probe has a leader look for the cuts that hold up its mail.
+// AskExcuse takes a member's nonce. Its accepted mail may have another coordinator, so the leader probes for that too.
+func (o *Outbox) AskExcuse(from quorum.PublicKey, m *peer.AskExcuse) {
+	o.Prober.AskExcuse(from, m)
+	if o.IsPeer(from) {
+		o.coordinator.probe()
+	}
+}
+
+// probe has a leader look for the cuts that hold up its section's mail.
 func (c *coordinator) probe() {
-	if !c.Leaders.Leads() {
+	if !c.Leaders.Leads() || !c.dispatcher.prober.Due() {
 		return
 	}
 	var recipients []address.Address
-	for _, d := range c.retransmits.deliveries {
+	for _, d := range c.pending.inOrder(func(d *pendingDelivery) bool { return d.state == overdue || d.kept && d.held > 0 }) {
 		recipients = append(recipients, d.stream.Recipient)
 	}
 	c.dispatcher.prober.Probe(recipients, c.reopened)

@@ -62,7 +62,9 @@ func (dp *dispatcher) shed() {
 func (dp *dispatcher) offerUnlisted(at *attempt) {
 	d, now := at.delivery, dp.Env.Now
 	s := dp.searchFor(dp.destination(d))
-	at.withheld = now.Sub(s.relayed) < dp.Env.Timeout() && now.Sub(s.requested) >= dp.Env.Timeout()
+	probing := now.Sub(s.relayed) < dp.Env.Timeout() && now.Sub(s.requested) >= dp.Env.Timeout()
+	// In a turn a probe gains only the time that the leader takes to give the census, and costs several handshakes.
+	at.withheld = probing || d.offered && dp.Env.Gauge.Strained(now)
 	if !at.withheld {
 		dp.relayOffer(s, at)
 	}

@@ -56,7 +56,27 @@ func (r *Relay) next(packet *peer.Packet) (nodes []chain.Node, helper bool) {
 	if packet.Attempt >= FirstGuarded && random.IntN(2) == 0 && !last {
 		way = random.IntN(len(closer))
 	}
-	return draw(closer[way], packet), false
+	return r.thin(draw(closer[way], packet), packet), false
+}
+
+// thin returns the drawn nodes to which this relay passes a wide packet. That is all of them on a machine with CPU to
+// spare. Otherwise it is the few that follow its own rank, so a hop costs a multiple of the width and not its square.
+func (r *Relay) thin(drawn []chain.Node, packet *peer.Packet) []chain.Node {
+	copies := r.env.Gauge.Copies(r.env.Now)
+	if copies >= len(drawn) {
+		return drawn
+	}
+	if packet.Hops == 0 { // it has no fellows that send the rest
+		return drawn[:min(2*copies, len(drawn))]
+	}
+	first := r.rank(packet) % len(drawn)
+	return slices.Concat(drawn[first:], drawn[:first])[:copies]
+}
+
+// rank is how many of the section's members were drawn before this one to get a copy of a wide packet.
+func (r *Relay) rank(packet *peer.Packet) int {
+	drawn := draw(r.atlas.Own(), packet)
+	return max(0, slices.IndexFunc(drawn, func(node chain.Node) bool { return node.Key == r.env.Self.Key }))
 }
 
 // way returns the neighbour by which a first attempt goes on, which is the closest that is not dark.

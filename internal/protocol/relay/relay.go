@@ -126,7 +126,8 @@ func (r *Relay) Send(to address.Address, m peer.Message, attempt int, answered f
 		r.unanswered[section]++
 	}
 	f.origin = func(answer *peer.Answer) {
-		if delete(r.unanswered, section); unpaid {
+		// On strained machines the narrow packet was most likely only late, so an answer earns nothing.
+		if delete(r.unanswered, section); unpaid && !r.env.Gauge.Strained(r.env.Now) {
 			unpaid = false
 			credit.Earn(r.env.Now, price(packet.Attempt))
 		}
@@ -260,8 +261,7 @@ func (a *Arrival) Rank() int {
 	if a.Attempt == 0 || a.Hops == 0 {
 		return 0
 	}
-	drawn := draw(a.relay.atlas.Own(), a.Packet)
-	return max(0, slices.IndexFunc(drawn, func(node chain.Node) bool { return node.Key == a.relay.env.Self.Key }))
+	return a.relay.rank(a.Packet)
 }
 
 // From returns the node that handed the packet over, or this one.
