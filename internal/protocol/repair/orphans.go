@@ -38,6 +38,8 @@ const (
 	// A node takes a turn every hurryEvery, until its sources have taken nothing back for hurryFor.
 	hurryEvery = 2 * time.Second
 	hurryFor   = 30 * time.Second
+	// After that a node without a seat takes one every unseatedEvery, since a piece may have been lost.
+	unseatedEvery = 15 * time.Second
 )
 
 // Orphans keeps such mail, and asks its sources to certify it again.
@@ -235,8 +237,11 @@ func (o *Orphans) reclaimLater() {
 		return
 	}
 	every := backgroundEvery
-	if o.hurrying() {
+	switch {
+	case o.hurrying():
 		every = hurryEvery
+	case !o.atlas.Own().Roster.Has(o.env.Self.Key):
+		every = unseatedEvery
 	}
 	o.env.Set(&o.reclaiming, o.env.Jitter(every), func() {
 		member := o.atlas.Own().Roster.Has(o.env.Self.Key)
