@@ -10,6 +10,8 @@ import (
 	"github.com/lanternet/lanternet/internal/lab/attack"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/table"
 	"github.com/lanternet/lanternet/quorum"
@@ -281,5 +283,39 @@ func TestAFalseBranchIsReportedBeforeAndAfterALeap(t *testing.T) {
 		if w.reopen(stale[0]).Head(far.Prefix.First()).Ref != far.Ref {
 			t.Errorf("%+v: the node has left the real branch", c)
 		}
+	}
+}
+
+// The anchor has asked on a full machine, where it waits for long, and the answer has come without a trail.
+func TestAnAnchorThatLacksOnlyTrailsSoonAsksAgain(t *testing.T) {
+	t.Parallel()
+	w := newAlteredNetwork(t, 2, func(config *genesis.Config) {
+		config.Links = leapLinks
+		config.Nodes[0].Anchor, config.Nodes[3*seats].Anchor, config.Nodes[3*seats].Stale = false, true, true
+	})
+	anchor, far, answers := w.nodes[3*seats], w.status(w.nodes[0]).Ref, 0
+	anchor.store = kv.NewMemory()
+	if err := core.Settle(w.Network, anchor.store, w.genesis.Settled(3*seats)); err != nil {
+		t.Fatal(err)
+	}
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		return to != anchor.Key || !is[*peer.Answer](m)
+	}
+	w.start(anchor)
+	w.runStrained(2*load.Busy, 10*time.Second, anchor)
+	w.pass = func(_ *node, to quorum.PublicKey, m peer.Message) bool {
+		if answer, ok := m.(*peer.Answer); ok && to == anchor.Key {
+			answers, answer.Trail = answers+1, nil
+		}
+		return true
+	}
+	for end := w.now.Add(time.Minute); answers == 0 && w.now.Before(end); {
+		w.runStrained(2*load.Busy, 100*time.Millisecond, anchor)
+	}
+	if w.pass = nil; answers == 0 || w.reopen(anchor).Counts(far) {
+		t.Fatalf("after %d answers without a trail it has the key: %v", answers, answers > 0)
+	}
+	if w.runRelieved(4*time.Second, anchor); !w.reopen(anchor).Counts(far) {
+		t.Error("it still lacks the key")
 	}
 }

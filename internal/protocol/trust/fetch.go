@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
 	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/quota"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
@@ -307,13 +308,30 @@ func (fr *fetcher) ask(f *fetch) {
 	if f.contested {
 		ask.Checkpoint, ask.Start, ask.Known.Tips = true, true, nil
 	}
-	thirds := time.Duration(3 + min(f.attempt, 4))
-	fr.env.Set(&f.timer, fr.answerTimeoutAt(ask.Address)*thirds/3, func() { fr.timedOut(f, 1) })
+	fr.env.Set(&f.timer, f.backoff(fr.answerTimeoutAt(ask.Address)), func() { fr.timedOut(f, 1) })
 	if f.source != nil {
 		fr.env.Send(*f.source, ask)
 		return
 	}
 	fr.route(ask, f.effort(), func(tell *peer.Tell) { fr.told(f, tell) })
+}
+
+// backoff returns how long the present attempt lasts, if a first one lasts for some timeout.
+func (f *fetch) backoff(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(3+min(f.attempt, 4)) / 3
+}
+
+// hasten shortens an anchor's attempt to that of a calm machine, if the anchor has the links to an expired head's
+// successor and lacks only trails. Those are small. Until most anchors have the key, every stale section must walk.
+func (fr *fetcher) hasten(f *fetch, key chain.Ref) {
+	pending, held := fr.atlas.Pending(f.asking.place)
+	if !held || pending.Ref != key {
+		return
+	}
+	if fr.atlas.Anchor() && fr.lapsed(fr.atlas.Head(f.asking.place)) {
+		left := f.began.Add(f.backoff(load.Timeout(0) * 3 / 2)).Sub(fr.env.Now)
+		fr.env.Set(&f.timer, max(left, 0), func() { fr.conclude(f) })
+	}
 }
 
 // effort is the attempt as which a question is routed. Naming a key that does not
@@ -371,6 +389,7 @@ func (fr *fetcher) told(f *fetch, m *peer.Tell) {
 	if !reached {
 		f.leapFailed = f.leapFailed || m.Leap != nil && len(m.Proof.Trail) > 0 && !f.brief
 		fr.atlas.Leaps.NoteSkipped(f.asking.place, m.Links())
+		fr.hasten(f, m.Key)
 	}
 	wanted, wanting := fr.atlas.Wanting(fr.env.Now, m.Key)
 	early := fr.env.Now.Sub(f.began) < 2*fr.answerTimeoutAt(f.asking.place)
