@@ -69,6 +69,25 @@ The same traces showed two more waits. Both come from a member that holds a key 
 
 The last change at first had the member fetch a link that the receipt then brought again, and `TestLinksRideAlongOnce` failed. It now fetches nothing for a head that is due for renewal. If churn has replaced the head early, that link can still come twice, as in [K43](bugs/K43.md).
 
+## A checkpoint for a key that the leader holds already
+
+On 260 machines there were still 0.37 frames of routed questions for each message, in a stretch with almost no handovers. The simulator named their cause: a stale voter had asked its leader for a key, and the leader held that key without proof. With 2% of nodes stale, two sections in five have such a voter, and nearly every message is between sections that have not met.
+
+A `Parcel` and a `Greeting` now say that their sender has no checkpoint for the key that they name, and the answer brings one. It confirms nothing at the leader, so it needs no roots. Sending it always would have needed no flag, but P5 is about exactly such repeats.
+
+The run is `healing-storm.json` with 40 links, 2% stale, 500 messages a second, no loss of machines, and its partition from 10 to 20 s. These are single simulated runs, and the figures are for a second.
+
+| | Routed questions about keys, in the first 10 s | Their frames, with the answers | Wide ones' frames in the cut | Frames for a message | CPU for a message (ms) |
+|---|---|---|---|---|---|
+| Before | 130 | 895 | 275 | 66.4 | 76.8 |
+| After | 13 | 110 | 49 | 64.6 | 74.8 |
+
+Most that are left are stale clients' questions, which come before their mail. The wide questions that remain in the cut are searches for members.
+Two smaller changes came with this, and were not measured apart:
+
+- Roots that only renew others ride in other frames. The leader had handed round each anchor's answer by itself, which with a renewal each minute was up to 2,900 frames a second on 260 machines. The second run has this change.
+- While CPU is scarce, a question that is routed for a client or a peer goes wide only at its last attempt. The second run lacks this one.
+
 ## What is left
 
 - The first second. The anchors need a trail before they sign, and the trail needs the vouch. A link sent with the `Hello` would save two more legs, but would often come twice, against P5.

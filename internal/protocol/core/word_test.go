@@ -199,6 +199,32 @@ func TestAProofThatAMemberLacks(t *testing.T) {
 			t.Error("the peer lacks the key")
 		}
 	})
+	t.Run("ComesOnceWithMail", func(t *testing.T) {
+		t.Parallel()
+		w := newAlteredNetwork(t, 2, func(config *genesis.Config) {
+			config.Links, config.Nodes[0].Anchor, config.Nodes[seats].Anchor = 12, false, true
+			config.Nodes[2].Stale, config.Nodes[3*seats+2].Stale = true, true
+		})
+		ours, theirs := w.status(w.nodes[0]).Ref, w.status(w.nodes[3*seats]).Ref
+		source, destination, words := w.nodes[:seats], w.nodes[3*seats:], 0
+		for _, n := range slices.Concat(source, destination) { // Other mail would have brought each its own checkpoint.
+			w.call(n, call.Prove{Address: n.Address, Checkpoint: true, Start: true})
+		}
+		w.run(time.Second)
+		w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
+			if certified, ok := m.(*peer.Certified); ok && certified.Word != nil {
+				words++
+			}
+			across := asksFor(m, ours) && among(destination, from.Key) || asksFor(m, theirs) && among(source, from.Key)
+			if across && is[*peer.Packet](m) {
+				t.Error("a member has routed a question")
+			}
+			return true
+		}
+		if w.warm(); words != 1 || !w.reopen(destination[2]).Counts(ours) || !w.reopen(source[2]).Counts(theirs) {
+			t.Errorf("%d checkpoints have come, or a stale member lacks the key", words)
+		}
+	})
 	for name, dark := range map[string]bool{"IsFetchedForAStaleClientsFirstAnswer": false, "HoldsThatAnswerOnlyBriefly": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

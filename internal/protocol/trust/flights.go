@@ -69,7 +69,7 @@ func (fs *flights) ask(ask peer.Ask, attempt int, hear func(*peer.Tell)) time.Du
 func (fs *flights) start(f *flight, ask *peer.Ask, onlyTrail bool) {
 	route := func() {
 		fs.env.Set(&f.timer, f.ends.Sub(fs.env.Now), func() { fs.close(f) })
-		fs.route(ask, f.name.attempt, func(answer *peer.Tell) { fs.answer(f, answer) })
+		fs.route(ask, fs.effort(f.name.attempt), func(answer *peer.Tell) { fs.answer(f, answer) })
 	}
 	delegate, other := fs.delegate(fs.atlas.Head(ask.Address), 0)
 	clientsFirst := fs.env.Cause.Call != 0 && f.name.attempt == 0
@@ -83,6 +83,15 @@ func (fs *flights) start(f *flight, ask *peer.Ask, onlyTrail bool) {
 	named.ID = f.id
 	fs.env.Send(delegate, &named)
 	fs.env.Set(&f.timer, delegateTime, route)
+}
+
+// effort returns the attempt as which another's question goes. While CPU is scarce only the last goes wide. No accepted
+// mail depends on such a question, since a member that gets no answer asks for itself.
+func (fs *flights) effort(attempt int) int {
+	if attempt < firstLaggingWide && fs.env.Gauge.Scarce(fs.env.Now) {
+		return 0
+	}
+	return attempt
 }
 
 // nameOf leaves out the address if the node holds a live key there. An expired one may stand for many sections by now.

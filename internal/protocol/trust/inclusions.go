@@ -195,6 +195,10 @@ func (in *Inclusions) Included(from quorum.PublicKey, m *peer.Included) {
 		in.atlas.OfferCheckpoint(own.Trusted, in.draft.add(from, m.Signature))
 	}
 	_, asked := in.awaited[from]
+	handRound := in.env.SendAll
+	if in.sufficient() && in.env.Now.Sub(in.used) < renewInclusions {
+		handRound = in.env.Mention // A renewal for mail comes long before any member would ask for itself.
+	}
 	news := m.Inclusion.Key == anchor.Signer && in.keep(*m.Inclusion)
 	if news && in.sufficient() {
 		in.silent = false
@@ -204,7 +208,7 @@ func (in *Inclusions) Included(from quorum.PublicKey, m *peer.Included) {
 	}
 	if news && in.sufficient() {
 		shared := &peer.Inclusions{For: in.key, Inclusions: slices.Clone(in.held), Checkpoint: in.atlas.CheckpointFor(in.key)}
-		in.env.SendAll(own.Members, shared)
+		handRound(own.Members, shared)
 	}
 	delete(in.awaited, from)
 	in.review()
