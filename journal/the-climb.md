@@ -120,3 +120,9 @@ Of the packets that four machines sent, 44% were bare acknowledgements, and a te
 ## The stale crowd, with statements for idle readers
 
 **Question.** Idle readers no longer audit, which saved a third of the CPU at a ninth of the size. Does the full crowd now leave 32 cores some room, and what is its p99?
+
+**Answer.** No: it collapsed, at 2944585d with seed 9302, on an older processor than the first run's. 14,945 of 27,022 messages had receipts when the load ended. The nodes took 16 cores before any mail was sent. [The report](the-climb-crowd-collapsed-report.txt) has its course.
+
+## 260 machines, with thrifty batches and fewer turns
+
+**Question.** Batches are longer from 30% busy on, busy relays pass fewer copies of a wide question, and a missing key comes with the mail. The simulator fails as the last run did, and with these it heals, narrowly. Do the machines?
