@@ -93,3 +93,6 @@ This is the prediction for 200 machines, from those two runs, made before any su
 | Quiet: CPU ms, kB, p99 ms, busy cores | Loss: CPU ms, busy cores | Healing: CPU ms, busy cores, MiB |
 |---|---|---|
 | 35.3, 170, 1,062, 0.98 | 42.3, 1.11 | 67.0, 1.58, 97 |
+
+The next run had 260 machines, and another rule for batches, and [failed](the-climb.md#260-machines). Against it the same fit was 19% low for the quiet CPU, and 9% for the busy cores. It had 1.64 cores for the healing, where the machines were full at 1.82.
+**The model knows nothing of searches that feed themselves,** so a figure near 1.7 cores is a warning and not a pass.

@@ -162,3 +162,21 @@ Slow syncs fit as well as loss does. **The fit does not say which the real machi
 
 Applications run apart from a lone host's machines, and share their guides. Bandwidth has no limit, and a lost packet does not shrink TCP's window. Readers keep no list of devices.
 The simulator's prices for work are still those of an older build, and its drawn seeds still leave the polls out.
+
+## The storm of 260 machines
+
+[That run](the-climb.md#260-machines) failed with a build that the simulator had passed. The profile `tunnelled` and `workloads/healing-storm.json` were fitted to it, with about the same nodes.
+Beyond the nodes, the runner and the hypervisor, a real machine used 0.19, 0.40 and 0.57 cores at 230, 550 and 866 frames a second. That is 0.3 ms at each end of a frame.
+
+| Try | Joint rounds | Median cores, late in the cut | In each 10 s after the heal | Wide questions for a machine, a second, in the last of those |
+|---|---|---|---|---|
+| **Real, 260 machines** | 95% | 1.43 | 1.82, 1.68, 1.68 | 101 |
+| 64 machines, with the old loss of 0.004 | 78% | 0.76 | 0.89, 0.73, 0.73 | None |
+| A tenth of that loss, and prices times 2.2 | 96% | 1.07 | 1.31, 1.03, 1.03 | None |
+| **128 machines, a hotter recipient, and prices times 3** | 96% | 1.31 | 1.73, 1.73, 1.80 | 105 |
+
+The last row changes several things at once, so it does not show which of them the storm needs. The factor of 3 was tuned until the machines were as busy as the real ones after the loss. It is no measure of a processor.
+Delays of first packets were left out, since handshakes were 1% of the real waits.
+
+The report now tells questions apart. In the storm, 98% of the wide ones wanted a census and not a key, and seven in ten were third attempts. Two thirds of the takeovers in the cut came from a nonce that had no answer.
+With [the changes to turns](busy-turns.md) and the thriftier batches the same script gave 1.47, 1.25 and 1.12 cores. Each of these is one unjudged run, and the last had 2% stale nodes too.

@@ -33,3 +33,16 @@ The files are in `speed/sections`. At 72519589 the first row was 912 ms, and thr
 
 The certificate and the receipt could go by the relays. At 2,000 sections that trades a handshake for about 2.5 more frames, and saves about 1 ms a message (calculated).
 But the greeting says which links the destination lacks, so every pair that has not met since a handover would still need it. It was not built. [Datagrams](direct.md) lost before.
+
+## Real processes
+
+`bench workloads/long-path.json --lopsided 14 --seats 7` ran once at c9079fd6, on four cores of a busy machine, with three emulated sites and ten messages a second.
+A path of 15 full sections takes 2,332 nodes, which did not fit. So that run has small sections, and a second has full ones on a shorter path.
+
+| Sections on the path | Seats | Nodes | Messages | p50, p99 after the first 30 s (ms) | The emulated network's share of the usual wait | Verdict |
+|---|---|---|---|---|---|---|
+| 15 | 7 | 742 | 482 | 903, 1,358 | 79% | Pass |
+| 10 | 22 | 1,012 | 482 | 903, 2,002 | 75% | Pass |
+
+Both miss the aim of 800 ms. Their usual wait had about 680 ms of emulated delay, where the stand-in's has 350. We guess that with so little traffic the leaders had not yet gathered at one site, and did not check that.
+Neither run had faults. The stand-in on 260 machines has paths of up to 10 full sections, at full load.

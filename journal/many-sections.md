@@ -47,3 +47,21 @@ Signatures are now three fifths of what is left, so little more can be had this 
 
 `make lifetimes` has 130 real nodes, with keys and tickets that last four minutes. The first try had all nodes at one address, which earns one ticket at a time, and was stopped.
 With an address for each, all 1,648 messages arrived in time, through 180 handovers, 407 tickets, 260 prunings and 60 refreshes of a table. It showed nothing to mend.
+
+## A loss of 4% of the machines
+
+[Evictions already wait](../internal/protocol/roster/evictor.go) for a time that shrinks with the section's margin. The question was whether that spreads them enough. The runs are simulated, with `vm2`, the stand-in's steady churn and a twentieth of its mail.
+
+| 300 machines, 477 sections; the loss is at 20 s | Before the evictions | Their first 20 s | The next 80 s |
+|---|---|---|---|
+| New keys a second | 0.2 | 1.6 | 1.3 |
+| Links received by all nodes, a second | 380 | 1,180 | 1,720 |
+| Cores of all nodes | 12.2 | 16.4 | 14.2 |
+| The worst p99 of any 10 s (ms) | 931 | 868 | 877 |
+
+So 340 handovers (calculated) took minutes, and mail did not notice. With a partition afterwards, all 37,497 messages passed. The median node ended with 65 connections, and the busiest with 288, which is the limit. Nothing was changed.
+[The forecast](forecast.md#the-faults) has 1.29 new keys a second on 260 real machines, which measured 1.27.
+
+**1,000 simulated machines have no verdict.** The run was stopped at 80 s for memory, at 24 GiB, and an interrupted simulation then left no report. At every 10 s, through the loss and 30 s of evictions, under 0.6 s of mail was in flight.
+
+The anchors' work grows with the sections, since every leader asks them for its key's inclusion every few minutes. Neither run measured it by itself.

@@ -126,3 +126,12 @@ Of the packets that four machines sent, 44% were bare acknowledgements, and a te
 ## 260 machines, with thrifty batches and fewer turns
 
 **Question.** Batches are longer from 30% busy on, busy relays pass fewer copies of a wide question, and a missing key comes with the mail. The simulator fails as the last run did, and with these it heals, narrowly. Do the machines?
+
+## The prediction for 500 and 1,000 machines
+
+This is from [the forecast](forecast.md), fitted to the passes on 25 and 100 machines, before any larger run had passed.
+
+| Machines | Quiet: hops, frames, kB, CPU ms | p50, p99 (ms) | Busy cores: quiet, loss, healing | Healing: CPU ms, largest node MiB |
+|---|---|---|---|---|
+| 500 | 6.1, 35, 173, 36.3 | 699, 1,069 | 1.00, 1.14, 1.73 | 75, 108 |
+| 1,000 | 6.8, 35, 175, 36.8 | 700, 1,073 | 1.01, 1.15, 1.81 | 79, 115 |

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"bytes"
+	"context"
 	"math"
 	"testing"
 	"time"
@@ -161,4 +163,37 @@ func TestABacklogDrainsOnAMachineOfAnySize(t *testing.T) {
 		early = min(early, receipts)
 	}
 	knownbug.Expect(t, "CR1", "in the first minute", knownbug.If(early < 150, "GATE FAILED: %d messages had their receipts in the first minute", early))
+}
+
+// interrupter cancels a run when it has reported its first period.
+type interrupter struct{ cancel func() }
+
+func (i interrupter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("delivered")) {
+		i.cancel()
+	}
+	return len(line), nil
+}
+
+func TestAnInterruptedRunHasFiguresAndNoPass(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	summary, err := sim.RunWorkload(ctx, workloadtest.Shipped(t, "smoke"), sim.Rig{Progress: interrupter{cancel}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := report.Merge([]*report.Summary{summary}); r.Pass || r.Unfinished != 1 || r.CPU == 0 {
+		t.Errorf("got\n%v", r)
+	}
+}
+
+func TestASlowdownRaisesThePrices(t *testing.T) {
+	t.Parallel()
+	w, rig := workloadtest.Shipped(t, "smoke"), sim.Rig{Until: report.Period}
+	usual := runWorkload(t, w, rig).CPU
+	w.Hardware.Slowdown = 3
+	if slow := runWorkload(t, w, rig).CPU; slow < 2.5*usual || slow > 3.5*usual {
+		t.Errorf("a message took %.1f ms, and then %.1f", usual, slow)
+	}
 }
