@@ -41,6 +41,22 @@ And what is not:
 
 A letter and its unlock leave the mailbox separately, so a device that is added can find a letter whose unlock has gone. Seed 19 of the simulator did. So `--grant` always unlocks all that waits.
 
+## Costs
+
+Other identities keep their bytes: three seeds of the simulator had the same trace before and after. An idle identity and its stream take 547 bytes of a client's memory, and took under 512.
+
+The commands, with 50 nodes on four cores, in three runs each by turns:
+
+| | To an identity's own key | To a device |
+|---|---|---|
+| Send one message | 54 to 103 ms | 147 to 221 ms |
+| Send 5,000 | 1.8 to 2.4 s | 2.0 to 2.6 s |
+| Read those | 1.0 to 2.4 s | 1.5 to 2.1 s |
+| Send 32 MiB | 6.2 to 8.8 s | 6.9 to 7.4 s |
+| Read that | 0.9 to 1.2 s | 1.2 s |
+
+The file took 22 to 25 s at first, since its own unlocks counted as other mail, for which it slows down.
+
 ## Options
 
 | Option | Verdict |

@@ -13,8 +13,11 @@ type Quiet struct {
 	latest, other time.Time   // when that came, and the latest of any other stream
 }
 
-// Note takes a message that this member has stored, in an outbox or an inbox.
+// Note takes a message that this member has stored, in an outbox or an inbox. A file's own unlocks are no other mail.
 func (q *Quiet) Note(now time.Time, stream mail.Stream) {
+	if stream.Unlocks && stream == q.stream.Unlocking(stream.Nonce) {
+		return
+	}
 	if stream != q.stream {
 		q.stream, q.other = stream, q.latest
 	}
