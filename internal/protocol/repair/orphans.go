@@ -256,7 +256,10 @@ func (o *Orphans) reclaimLater() {
 // stopped.
 func (o *Orphans) Reclaim() {
 	var back []merkle.Record
-	for _, d := range o.nextBatch() {
+	// A source may answer only the first few questions, so the same must not always come last.
+	batch := o.nextBatch()
+	o.env.Rand.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
+	for _, d := range batch {
 		record, _ := stream.ParseRecord(d.Key, d.To)
 		home := o.atlas.Seated() && o.atlas.Own().Prefix.Contains(record.Slot()) // so that others copy the box from this node
 		live := o.ledger.Get(record.Box, record.Stream)
