@@ -42,7 +42,7 @@ A leader that keeps mail back looks just like one whose destination is dark. So 
 The budgets and timers that the first design would have removed therefore stay. They serve mail that is lost or late without an outage, and turns without an excuse. So the product grew, by about 600 lines.
 
 **What is given up.** A cut in the middle of the route excuses a turn even if there is a way round. The promise counts that as an outage, and an honest leader takes the way round at once.
-But behind a hostile leader such mail now waits for up to five laps, until a member takes a turn regardless. It took one lap. The same holds if the leader is honest, and a relay on the way round drops every narrow packet.
+But behind a hostile leader such mail then waited for up to five laps, until a member took a turn regardless. It had taken one lap. [Detours](#detours) have restored part of that.
 
 ## Results
 
@@ -117,6 +117,22 @@ So the questions about halved, but that run's waits did not improve.
 
 [Relaying no offer in a turn](healing-no-relayed-offer.patch) gave 1,333 questions, 1,686 ends and 12.6 s, and was not kept.
 The standbys' offers themselves are left: about 770 a second there. Each costs the destination a handshake, and perhaps a round in its leader's place.
+
+## Detours
+
+An excused member sends one narrow probe round the cut for each destination of accepted mail that lies beyond the dark section. An answer ends its excuse for that destination, so the mail takes one lap again.
+It still takes up to five if a relay on the way round drops narrow packets, if over eight such destinations have mail, or if the source's machines are over 40% busy.
+
+| Option | Verdict |
+|---|---|
+| A certificate for each destination, from its own neighbour | Not built. Every member would fetch and check a key for each dark destination, and the small side of a partition has a hundred. |
+| Probe once the certificate has come. | A certificate can come 1.5*T* after the healing, and every probe is then answered. One member took up all 40 outboxes of `CostsNoTurnsOnEitherSide`. |
+| The probe lists the dark sections to avoid. | The next relay meets another dark section. Correcting the cut's bit last avoids them all, and takes one byte. |
+| **Probe with the nonce, and again only if another cut is certified than was reported.** | Chosen. |
+
+On 50 simulated machines the second half of a cut took 30,400 frames a second in place of 29,700, 418 ends of handshakes in place of 262, and 17.9 cores in place of 17.8.
+The 10 s after the healing took 848 ends in place of 676. Without `Reopened` they took 868, so that message gains little there. It is meant for a backlog that lasts, and that was not measured.
+[The failure on 260 machines](busy-turns.md) had too many handshakes already, so busy machines send no detours.
 
 ## The first design
 
@@ -214,6 +230,8 @@ For one source of 25 and one dark section seven hops away, in a second. A narrow
 D's leader should also let the manifests of several sources share a round, as it does with parcels.
 
 ## What the model found
+
+These figures are of the first design. The model has since been changed to skip turns in a row, to relay the leader's offers, and to have a way round.
 
 Three sections have three honest members and a liar each, and the source's liar is its leader. There are three streams, with two in a parcel, and each is held by any two honest members or all. The two oldest may never get a receipt.
 The leader may get a certificate whenever N would sign, hoard it, show it to anyone or nobody, and serve any stream at any time. The healing comes at any tick. One turn falls on each tick, and each honest step takes one.

@@ -5,11 +5,10 @@ import (
 	"testing"
 )
 
-// A source holds three streams of accepted mail for a destination that is dark, and then heals. A neighbour of the
-// destination can certify that it is dark, and that excuses the source's standby members from their turns.
+// A source holds three streams of accepted mail for a destination whose route is cut, and then heals. The section before
+// the cut, here called the neighbour, can certify that, which excuses the source's standby members from their turns.
 // Each of the three sections is three honest members and a liar. The source's liar is its leader.
-// This is package outage, in which the neighbour is any section on the route whose next is dark. A parcel stands for
-// the offers of one turn. A certificate of a cut that the mail could go round is like one from a captured neighbour.
+// This is package outage. A parcel stands for the offers that a turn has room for, and facing_test.go has its search.
 //
 // Unlike the other models this one has time, in ticks. One member's turn falls on each, and an honest step takes one.
 
@@ -24,8 +23,9 @@ const (
 	excuseTicks = 5
 	// skewTicks is how far ahead the neighbour's clocks are.
 	skewTicks = 3
-	// A member takes one turn in forcedLaps whatever it has been shown. Only the case of a captured neighbour may count on that.
-	forcedLaps = 3
+	// After maxSkipped turns in a row a member takes one whatever it is shown. Only the case of a captured neighbour may
+	// count on that. It is also that of a relay that drops the probes which go round a cut.
+	maxSkipped = 2
 	// turnTicks is a search and the parcels.
 	turnTicks = 1 + (healStreams+parcelStreams-1)/parcelStreams
 
@@ -33,9 +33,9 @@ const (
 	// notices, and is good for a turn just before it ends.
 	healDeadline = (noticeTicks - 1) + excuseTicks + healSeats + turnTicks
 	// capturedDeadline is that if the neighbour signs anything.
-	capturedDeadline = forcedLaps*healSeats + turnTicks
-	// ledDeadline is that if the leader is honest. Its first probe may meet the destination's liar.
-	ledDeadline = 2 + turnTicks
+	capturedDeadline = (maxSkipped+1)*healSeats + turnTicks
+	// ledDeadline is that if the leader is honest. It hears of the healing, and offers all its mail through the relays.
+	ledDeadline = noticeTicks + 2
 )
 
 // streamSet has a bit for each stream, oldest first.
@@ -84,9 +84,9 @@ type outage struct {
 
 	Recorded streamSet // and all have seen the receipt. A leader that keeps one back has only had its mail recorded early
 	Members  [healSeats - 1]carrier
-	Leader   carrier             // if it is honest
-	Heard    [healSeats - 1]bool // a receipt, since the member's last turn. Only a flaw looks at that
-	Needless bool                // a member has taken a turn that it need not have
+	Skipped  [healSeats - 1]uint8 // turns in a row
+	Heard    [healSeats - 1]bool  // a receipt, since the member's last turn. Only a flaw looks at that
+	Needless bool                 // a member has taken a turn that it need not have
 }
 
 type healing struct {
@@ -94,6 +94,7 @@ type healing struct {
 	deadline uint8
 	honest   bool // the leader is
 	captured bool // the neighbour is
+	wayRound bool // the cut stays, and what heals is a way round it
 }
 
 const (
@@ -110,7 +111,8 @@ const (
 	neverForced        flaw = "certificates excuse every turn"
 	noCertificates     flaw = "nothing excuses a turn"
 	briefCertificates  flaw = "a certificate lasts only until the next is due"
-	parcelForEach      flaw = "the leader sends each stream alone"
+	parcelForEach      flaw = "the leader offers one stream at a time"
+	noDetour           flaw = "an excused member tries no way round"
 )
 
 const (
@@ -188,7 +190,7 @@ func (h healing) certifies(s outage) bool {
 		if h.flaw == neighbourWatchesAt {
 			seat = 0
 		}
-		if !s.Healed || s.Since < noticeTicks || seat == s.Hostile {
+		if cut := !s.Healed || s.Since < noticeTicks || h.wayRound; cut || seat == s.Hostile {
 			signers++
 		}
 	}
@@ -204,7 +206,7 @@ func (h healing) life() uint8 {
 	case datedBySigners:
 		return excuseTicks + skewTicks
 	case briefCertificates:
-		return 2
+		return 1
 	case noCertificates:
 		return 0
 	}
@@ -238,9 +240,9 @@ func (h healing) tick(s outage, move mover[outage]) {
 		h.lead(&s)
 	}
 	for seat := range s.Members {
-		h.carry(&s, &s.Members[seat], s.Holds[seat], parcelStreams)
+		h.carry(&s, &s.Members[seat], s.Holds[seat])
 	}
-	seat, lap, excusable := s.Clock%healSeats, s.Clock/healSeats, s.Excuse > 0 || h.captured
+	seat, lap, excusable := s.Clock%healSeats, s.Clock/healSeats, (s.Excuse > 0 || h.captured) && !h.detourAnswered(s)
 	s.Clock = (s.Clock + 1) % (healSeats * h.laps())
 	if s.Excuse > 0 && h.flaw != countsFromArrival {
 		s.Excuse--
@@ -252,12 +254,16 @@ func (h healing) tick(s outage, move mover[outage]) {
 		move("tick", true, s)
 		return
 	}
-	forced := h.captured && seat == lap && h.flaw != neverForced
+	forced := s.Skipped[seat] == maxSkipped
 	excused := (excusable || s.Heard[seat]) && !forced
 	s.Heard[seat] = false
-	if excused {
-		move("skip a turn", true, s)
+	if skipped := s; excused {
+		if h.captured && h.flaw != neverForced {
+			skipped.Skipped[seat]++
+		}
+		move("skip a turn", true, skipped)
 	}
+	s.Skipped[seat] = 0
 	if excused && h.honest {
 		return // it shows its certificates to all
 	}
@@ -268,12 +274,14 @@ func (h healing) tick(s outage, move mover[outage]) {
 	move("take a turn", true, s)
 }
 
+// detourAnswered reports whether a member whose turn it is has found a way round. It probed as it drew its nonce.
+func (h healing) detourAnswered(s outage) bool {
+	return h.wayRound && s.Healed && s.Since >= excuseTicks && h.flaw != noDetour
+}
+
 // laps is after how many the clock may repeat.
 func (h healing) laps() uint8 {
-	switch {
-	case h.captured:
-		return forcedLaps
-	case h.flaw == partnerShifts:
+	if h.flaw == partnerShifts {
 		return healSeats
 	}
 	return 1
@@ -295,14 +303,14 @@ func (h healing) partner(seat, lap uint8) uint8 {
 }
 
 // carry takes one step of a turn. The destination's liar takes no parcel, unless that is one of meddle's moves.
-func (h healing) carry(s *outage, c *carrier, holds streamSet, atOnce int) {
+func (h healing) carry(s *outage, c *carrier, holds streamSet) {
 	if c.Stage != offering {
 		if c.Stage == searching {
 			c.Stage = offering
 		}
 		return
 	}
-	parcel := (holds &^ s.Recorded &^ c.Offered).oldest(atOnce)
+	parcel := (holds &^ s.Recorded &^ c.Offered).oldest(parcelStreams)
 	if parcel == 0 || c.Partner == s.Hostile {
 		*c = carrier{}
 		return
@@ -313,19 +321,17 @@ func (h healing) carry(s *outage, c *carrier, holds streamSet, atOnce int) {
 	h.record(s, parcel&^s.Jammed)
 }
 
-// lead is an honest leader's tick. It renews its certificate, and probes one member after another until one answers.
+// lead is an honest leader's tick. It renews its certificate until the neighbour tells it of the healing.
 func (h healing) lead(s *outage) {
-	atOnce := parcelStreams
-	if h.flaw == parcelForEach {
-		atOnce = 1
-	}
-	if h.certifies(*s) {
+	waiting := allStreams &^ s.Recorded &^ s.Jammed
+	switch {
+	case h.certifies(*s):
 		s.Excuse = h.life()
-	}
-	if s.Leader.Stage != standingBy {
-		h.carry(s, &s.Leader, allStreams, atOnce)
-	} else if partner := s.Clock % healSeats; s.Healed && partner != s.Hostile {
-		s.Leader = carrier{Stage: searching, Partner: partner}
+	case s.Since == noticeTicks: // its offers are on their way
+	case h.flaw == parcelForEach:
+		h.record(s, waiting.oldest(1))
+	default:
+		h.record(s, waiting)
 	}
 }
 
@@ -334,6 +340,7 @@ func TestABacklogIsCarriedByDestination(t *testing.T) {
 	for name, h := range map[string]healing{
 		"a hostile leader":     {deadline: healDeadline},
 		"a captured neighbour": {deadline: capturedDeadline, captured: true},
+		"a way round":          {deadline: healDeadline, wayRound: true},
 		"an honest leader":     {deadline: ledDeadline, honest: true},
 	} {
 		check(t, name, h, "")
@@ -346,6 +353,7 @@ func TestABacklogIsCarriedByDestination(t *testing.T) {
 	} {
 		check(t, string(f), healing{flaw: f, deadline: healDeadline}, lateMail)
 	}
+	check(t, string(noDetour), healing{flaw: noDetour, deadline: healDeadline, wayRound: true}, lateMail)
 	check(t, string(neverForced), healing{flaw: neverForced, deadline: capturedDeadline, captured: true}, lateMail)
 	check(t, string(parcelForEach), healing{flaw: parcelForEach, deadline: ledDeadline, honest: true}, lateMail)
 	for _, f := range []flaw{noCertificates, briefCertificates} {

@@ -43,6 +43,10 @@ func darkBugs() []mutant {
 		"timer.Earlier(t.lastTurn, t.Env.Now).Add(lap)", "t.lastTurn",
 		inPackage("protocol/core", "Outage/WhileTheTimeoutVaries"), "the members took",
 	}, {
+		"dark: an excused member tries no way round", "internal/protocol/outage/detour.go",
+		"const maxDetours = 8", "const maxDetours = 0",
+		inPackage("protocol/core", "MailBeyondACut"), "members have offered the message",
+	}, {
 		"dark: nothing excuses a turn", "internal/protocol/outbox/turns.go",
 		", t.dispatcher.auditor.Excused(d.stream.Recipient):", ":",
 		inPackage("protocol/core", "Outage/CostsNoTurns"), "the members took up",
@@ -55,8 +59,8 @@ func darkBugs() []mutant {
 		"err = m.Verify(v.Env.Net, key.Roster)", "_ = key",
 		inPackage("protocol/core", "Outage/OldExcuses"), "the message took",
 	}, {
-		"dark: any cut excuses any mail", "internal/protocol/outage/auditor.go",
-		"return a.excused[c] })", "return true })",
+		"dark: any cut excuses any mail", "internal/protocol/outage/detour.go",
+		"return e.cuts[c] })", "return true })",
 		inPackage("protocol/core", "Outage/OffTheRoute"), "the message took",
 	}, {
 		"dark: no turn is forced", "internal/protocol/outage/auditor.go",

@@ -25,8 +25,10 @@ type outage struct {
 	forge func(nonce peer.Nonce) []peer.Message
 }
 
-func newOutage(t *testing.T) *outage {
-	w := &outage{network: newRealNetwork(t, 2, 1).warm()}
+func newOutage(t *testing.T) *outage { return outageOf(newRealNetwork(t, 2, 1).warm()) }
+
+func outageOf(n *network) *outage {
+	w := &outage{network: n}
 	w.sections = slices.Collect(slices.Chunk(w.nodes, realSeats))
 	w.leader = w.leaderAmong(w.sections[0])
 	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
@@ -184,8 +186,46 @@ func mailWithAWayRound(t *testing.T, w *outage) {
 		t.Errorf("with an honest leader the message took %v", took)
 	}
 	w.hostile = true
-	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 5*realLap {
+	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 10*time.Second {
 		t.Errorf("with a hostile leader the message took %v", took)
+	}
+}
+
+// The cut is in the middle of the route. A sly leader tells each member that it has ended, and shows the certificate late.
+func TestMailBeyondACutTakesOneLapBehindAHostileLeader(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"plain": 0, "sly": 2 * timeout} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := outageOf(newRealNetwork(t, 3, 1).warm())
+			w.dark, w.hostile = w.sections[0b110], true
+			sender := identityUnder(chaintest.Prefix("000"))
+			send := func(section string) []call.ID {
+				s := w.between(sender, identityUnder(chaintest.Prefix(section)), int(w.calls))
+				return []call.ID{w.call(w.leader, call.Send{Messages: s.write(1, 1)})}
+			}
+			pass, offerers := w.pass, map[*node]bool{}
+			w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+				if is[*peer.Darkness](m) && delay > 0 {
+					w.delayed = append(w.delayed, delayedFrame{frame{from.Key, to, peer.Encode(m)}, w.now.Add(delay)})
+					ended := peer.Encode(&peer.Reopened{From: chaintest.Prefix("100"), To: chaintest.Prefix("110")})
+					w.delayed = append(w.delayed, delayedFrame{frame{from.Key, to, ended}, w.now.Add(delay + timeout/10)})
+					return false
+				}
+				if parcel := parcelIn(m); parcel != nil && parcel.Facing && among(w.sections[0b111], to) {
+					offerers[from] = true
+					return false // so that every holder needs its turn
+				}
+				relayed := parcelIn(m) != nil && among(w.sections[0b111], to)
+				return !relayed && pass(from, to, m)
+			}
+			send("110")
+			w.run(20 * time.Second)
+			send("111")
+			if w.run(8*time.Second + realLap); len(offerers) < realSeats*2/3 {
+				t.Errorf("only %d members have offered the message", len(offerers))
+			}
+		})
 	}
 }
 

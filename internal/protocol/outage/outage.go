@@ -6,7 +6,7 @@
 //
 //	Prober    the source's leader routes a probe in each timeout, with the nonces of the members whose turns are near
 //	Witness   the relay before the cut has its section ping the dark neighbour, and sign for the probe
-//	Auditor   a member that is shown its nonce under that signature skips its turn
+//	Auditor   a member that is shown its nonce under that signature skips its turn, unless it finds a way round
 //
 // The proof only saves work. If none can be had, the members take their turns.
 package outage

@@ -119,6 +119,7 @@ func (p *Prober) pick(overdue []address.Address) (picked []address.Address) {
 func (p *Prober) open(to address.Address, opened func(func(address.Address) bool)) {
 	if ended, dark := p.cutBefore(to); dark {
 		delete(p.cuts, ended)
+		p.Env.Mention(p.Atlas.Own().Members, &peer.Reopened{From: ended.from, To: ended.to})
 		opened(func(other address.Address) bool {
 			_, behind := p.firstCut(other, func(c cut) bool { return c == ended })
 			return behind

@@ -79,7 +79,8 @@ func New(member *delivery.Member) *Outbox {
 	v, gauge := view{member}, &member.Env.Gauge
 	monitor := leaderMonitor{v}
 	o := &Outbox{view: v, limits: newLimits(v)}
-	o.Auditor, o.Prober = outage.NewSource(member)
+	o.turns = new(turns)
+	o.Auditor, o.Prober = outage.NewSource(member, o.turns)
 	o.validator = &validator{view: v, limits: o.limits, hosts: newHosts()}
 	o.lanes = &lanes{view: v, limits: o.limits, bySection: map[address.Prefix]*lane{}}
 	o.attempts = &attempts{view: v, lanes: o.lanes, byToken: map[uint64]*attempt{}}
@@ -96,7 +97,7 @@ func New(member *delivery.Member) *Outbox {
 		monitor: monitor, dispatcher: o.dispatcher, retransmits: newRetransmits(gauge),
 	}
 	o.dispatcher.offer = o.coordinator.offer
-	o.turns = &turns{
+	*o.turns = turns{
 		view: v, pending: o.pending, dispatcher: o.dispatcher, coordinator: o.coordinator,
 		takeovers: gauge.Budget(load.Takeovers), probed: map[kind]bool{}, reached: map[address.Prefix]bool{}, sought: sought{},
 	}

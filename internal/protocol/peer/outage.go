@@ -85,3 +85,12 @@ func (m *Darkness) Verify(n *chain.Network, roster quorum.Roster) error {
 	asked := AskDark{Key: m.Key, Dark: m.Dark, Root: mail.Root(n, m.Leaf(n), m.Path)}
 	return n.VerifyAtLeast(roster.Quorum(), roster, asked.Digest(n), &m.Certificate)
 }
+
+// Reopened is a leader's word that a hop is no longer cut.
+type Reopened struct{ From, To address.Prefix }
+
+// Code implements the canonical encoding.
+func (m *Reopened) Code(c *wire.Coder) {
+	m.From.Code(c)
+	m.To.Code(c)
+}

@@ -39,6 +39,7 @@ type Packet struct {
 	Confirm bool  // the sender wants to hear that this hop has it
 	Passed  bool  // a member of the destination has passed it to its leader
 	Shared  bool  // it has been given to one of a crew
+	Last    int   // the bit, from 1, that a detour corrects after all others
 }
 
 // MaxAttempt bounds Packet.Attempt, and MaxLane Packet.Lane.
@@ -59,6 +60,7 @@ func (m *Packet) Code(c *wire.Coder) {
 	c.Bool(&m.Confirm)
 	c.Bool(&m.Passed)
 	c.Bool(&m.Shared)
+	wire.Small(c, &m.Last, address.MaxLen)
 }
 
 // Size is about the most memory that keeping the packet takes.

@@ -44,6 +44,9 @@ func width(attempt int) int {
 // next returns the nodes to which a packet goes next, and whether that is one of its destination's crew.
 func (r *Relay) next(packet *peer.Packet) (nodes []chain.Node, helper bool) {
 	closer, way := r.closer(packet.To), 0
+	if packet.Last > 0 && len(closer) > 1 {
+		closer = r.putLast(closer, packet.Last)
+	}
 	last := closer[0].Prefix.Contains(packet.To)
 	if packet.Attempt == 0 && !last {
 		return r.leaders.Hops(r.way(closer, packet)), false
@@ -77,6 +80,19 @@ func (r *Relay) thin(drawn []chain.Node, packet *peer.Packet) []chain.Node {
 func (r *Relay) rank(packet *peer.Packet) int {
 	drawn := draw(r.atlas.Own(), packet)
 	return max(0, slices.IndexFunc(drawn, func(node chain.Node) bool { return node.Key == r.env.Self.Key }))
+}
+
+// putLast moves the neighbours across one bit behind the others.
+func (r *Relay) putLast(closer []*atlas.Section, bit int) []*atlas.Section {
+	var others, across []*atlas.Section
+	for _, s := range closer {
+		if bits.LeadingZeros64(s.Prefix.Distance(r.atlas.Own().Prefix))+1 == bit {
+			across = append(across, s)
+		} else {
+			others = append(others, s)
+		}
+	}
+	return append(others, across...)
 }
 
 // way returns the neighbour by which a first attempt goes on, which is the closest that is not dark.
@@ -120,9 +136,9 @@ func (r *Relay) Sideways(to address.Address) (members []chain.Node) {
 	return members
 }
 
-// darkAhead returns the next section of a narrow packet that is no parcel, and whether that seems to be cut off.
+// darkAhead returns the next section of a narrow packet that is no parcel or detour, and whether that seems to be cut off.
 func (r *Relay) darkAhead(packet *peer.Packet) (address.Prefix, bool) {
-	if packet.Attempt > 0 || packet.Lane > 0 {
+	if packet.Attempt > 0 || packet.Lane > 0 || packet.Last > 0 {
 		return address.Prefix{}, false
 	}
 	next := r.closer(packet.To)[0]

@@ -7,6 +7,7 @@
 package relay
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -133,6 +134,15 @@ func (r *Relay) Send(to address.Address, m peer.Message, attempt int, answered f
 		}
 		answered(answer)
 	}
+	r.route(f, packet)
+}
+
+// SendRound is like Send, but makes one narrow attempt, which goes round the hop between two neighbours.
+func (r *Relay) SendRound(to address.Address, m peer.Message, near, far address.Prefix, answered func(*peer.Answer)) {
+	packet := &peer.Packet{Cargo: peer.Cargo{Body: peer.Encode(m)}, To: to, Salt: r.salt()}
+	packet.Last = min(bits.LeadingZeros64(near.Distance(far))+1, address.MaxLen)
+	f := r.open(packet.ID(r.env.Net), packet)
+	f.origin = answered
 	r.route(f, packet)
 }
 
