@@ -37,7 +37,29 @@ One late ping makes a client doubt all of those, so 300 clients make 5,000 calls
 A signed word for "no quorum" would keep the calls few. But a client whose one call is with a liar would then miss the 30 s after the healing.
 
 In `make flat` only the start is uneven. With a price for packets the first 10 s bring no receipt: about 95 members take over their own calls in the first 4 s, before they have felt any lag, and each runs a round.
-Staggering the takeovers would slow the recovery from a dead leader, and has not been tried.
+These are the receipts a second in the worst and the best 30 s, with one run each. None comes within a tenth, so none was kept.
+
+| Try | Loopback | With a price for packets |
+|---|---|---|
+| None | 199, 238 | 42, 132 |
+| Takeovers are staggered by seat, over 3 s. | 198, 229 | 73, 118 |
+| That, and a member's credit starts at two. | 200, 236 | 82, 116 |
+| No takeover within 16 s, which is unsafe | 198, 230 | 79, 105 |
+| That, and no leader is demoted. | 198, 236 | 79, 105 |
+
+So takeovers explain only the empty first 10 s. What is left is the ramp: a receipt costs 12.4 ms in the first 10 s and 9.5 ms afterwards, since the first rounds are small, and the work on mail that is still in flight has no receipt yet.
+
+The stall in `make heal` is the price of connections. These are its three seeds, with some prices left out of the simulator.
+
+| Try | Receipts |
+|---|---|
+| None | 0, 0, 176 |
+| A round that has been repeated four times is repeated an eighth as often. | 172, 0, 200 |
+| Clients' connections cost the nodes nothing. | 308, 104, 125 |
+| Connections between nodes cost nothing. | 273, 116, 351 |
+| Neither costs anything. | 458, 296, 377 |
+
+So neither kind can be spared alone. A cure must make both fewer or cheaper, for instance by resuming sessions.
 
 **Test.** `TestABacklogDrainsOnAMachineOfAnySize` has a second demand, that half of the machine's rate arrives in the first minute, which is expected to fail. `make flat` is expected to be uneven: its worst and best 30 s give 199 and 229 receipts a second, and 43 and 132 with a price for packets. `make tipping` passes at 80 messages a second, and is excused only above 72. `workloads/busy-triggers.json` shows the sag, and [a busy section that loses half of its nodes](../cost-of-churn.md#a-run-that-still-fails) misses the 30 s.
 
