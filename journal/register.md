@@ -55,19 +55,32 @@ Suppose that a link from K can be accepted though no lasting witness has heard o
 
 The pause grows by four hops: the intents, the claim, the signatures and the entry. A section that yields waits for two handovers, and for the anchors to hold the yield. That was not measured.
 
-On real processes (`make healing`), with keys that live for 90 s, from the healing to a new letter's receipt, in three runs:
+On real processes (`make healing`), with keys that live for 90 s, from the healing to a new letter's receipt, in four runs:
 
 | Script | Fault | Seconds | The cure |
 |---|---|---|---|
-| `a1` | All are off for 110 s | 6.1, 0.5, 5.9 | Revived |
-| `a2` | Three of seven are paused for 110 s | 3.0, 3.0, 3.0 | Revived |
-| `b` | Twelve of 25 die | 128, 129, 126 | Refounded 30 s after the expiry |
-| `c1` | Nine of 25 lose power, and four return | 115, 116, 114 | The same |
-| `c2` | Six of seven return, beside a stopped neighbour | 86, 87, 85 | Revived at the expiry |
+| `a1` | All are off for 110 s | 6.1, 0.5, 5.9, 5.7 | Revived |
+| `a2` | Three of seven are paused for 110 s | 3.0 each time | Revived |
+| `b` | Twelve of 25 die | 128, 129, 126, 128 | Refounded 30 s after the expiry |
+| `c1` | Nine of 25 lose power, and four return | 115, 116, 114, 115 | The same |
+| `c2` | Six of seven return, beside a stopped neighbour | 86, 87, 85, 85 | Revived at the expiry |
 
 The scripts first demanded that a drain exits with 0. After a refounding it exits with 6, since that is how the reader is told. So `b` and `c1` now demand that, with its reason, and every letter in order as before.
 
-Without the register, `lanternet-lab sim` gave the same trace as before for ten seeds, and for two of `--turmoil`.
+With the default lifetimes, in the simulator, a revival takes 5 s and a refounding about 13 minutes. 64 sections that were all off revive within 10 s.
+
+The stand-in in the simulator, scaled to 1,250 nodes, one run each way. Both pass, with a receipt in time for each of 97,277 messages. It was not run at full size, nor on machines.
+
+| | Without | With |
+|---|---|---|
+| p50 and p99 when quiet | 478 and 778 ms | 478 and 778 ms |
+| p99 in the waves of joins and leaves (23 links) | 1,267 ms | 1,456 ms |
+| p99 of the whole run | 1,625 ms | 1,358 ms |
+| Processor time for a message | 27.7 ms | 27.5 ms |
+
+The first run with the register failed, because the lab's checker left a key's `register` out of its hash. The checker was mended, and the run repeated.
+
+Without the register, `lanternet-lab sim` gave the same trace as before for ten seeds, and for two of `--turmoil`. With `--register`, seeds 61 to 110 pass. Its draw has liars and old-key attackers, but no revision.
 
 ## What the search found
 
