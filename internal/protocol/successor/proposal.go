@@ -244,6 +244,10 @@ func (p *Proposal) Outcome(
 	if !key.Allows(p.Kind) {
 		return nil, nil, errors.New("the key cannot be succeeded by a link of this kind")
 	}
+	// A network that never had the register thus has no link that its older clients cannot read.
+	if p.Rebind != nil && (*p.Rebind == key.Register || p.Kind == chain.Yield) {
+		return nil, nil, errors.New("there is nothing to rebind")
+	}
 	if !p.knowsSibling(key.Roster) {
 		return nil, nil, errors.New("too few members hold the sibling's state")
 	}

@@ -236,6 +236,17 @@ func TestARosterNeverFallsUnderItsFloor(t *testing.T) {
 	}
 }
 
+// One leader could otherwise put a link in the chain at which every client stops that does not know the register.
+func TestALeaderCannotRebindAKeyToItsOwnRegister(t *testing.T) {
+	s := newSection("0", 0, quorum.Hash{})
+	for register, changes := range map[uint64]bool{0: false, 2: true} {
+		p := Proposal{Kind: chain.Renew, Birth: s.Now, Rebind: &register, Readies: s.readies(peer.Ready{}, upTo(members)...)}
+		if _, _, err := p.Outcome(s.Network, s.key, s.census); (err == nil) != changes {
+			t.Errorf("from no register to %d, the error is %v", register, err)
+		}
+	}
+}
+
 func TestASplitNeedsBothHalvesLargeAndReady(t *testing.T) {
 	for name, c := range map[string]struct {
 		reserves, ready int
