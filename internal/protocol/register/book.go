@@ -35,6 +35,20 @@ type record struct {
 	entry.Claim
 	stage       stage
 	certificate *quorum.Certificate // of the entry, if the anchor has been shown that
+	// before is the last entry at the prefix, for as long as this record has no certificate. Other anchors take only
+	// entries, so without it those with old disks could not learn that earlier keys have been replaced.
+	before *entry.Entry
+}
+
+// lastEntry returns the latest entry at the record's prefix. It returns nil if there is none, or no record.
+func (r *record) lastEntry() *entry.Entry {
+	switch {
+	case r == nil:
+		return nil
+	case r.certificate == nil:
+		return r.before
+	}
+	return &entry.Entry{Succession: r.Succession, Certificate: *r.certificate}
 }
 
 // Code implements the canonical encoding.
@@ -42,6 +56,7 @@ func (r *record) Code(c *wire.Coder) {
 	r.Claim.Code(c)
 	wire.Small(c, &r.stage, final)
 	wire.Optional(c, &r.certificate)
+	wire.Optional(c, &r.before)
 }
 
 // book is an anchor's register on its disk. It has one record for each prefix that a section has ever had.
@@ -79,6 +94,9 @@ func (b book) of(key chain.Ref) *record {
 // put replaces the record at a prefix, and deletes the votes on earlier keys there.
 func (b book) put(r *record) {
 	prefix := r.Parent.Prefix
+	if r.certificate == nil {
+		r.before = b.at(prefix).lastEntry()
+	}
 	b.env.Store.Put(place(recordRow, prefix), wire.Encode(r))
 	var stale [][]byte
 	earliestKept := votesPlace(chain.Ref{Prefix: prefix, Generation: r.Parent.Generation})

@@ -63,8 +63,8 @@ func (k *Keeper) AskRegister(from quorum.PublicKey, m *peer.AskRegister) {
 			page.Next = &r.Parent.Prefix
 			return false
 		}
-		if r.certificate != nil && k.env.Net.Bound(k.env.Now, &r.Parent) {
-			page.Entries = append(page.Entries, *r.entered())
+		if last := r.lastEntry(); last != nil && k.env.Net.Bound(k.env.Now, &last.Parent) {
+			page.Entries = append(page.Entries, peer.Entered{Entry: *last})
 		}
 		return true
 	})

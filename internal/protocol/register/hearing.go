@@ -109,13 +109,13 @@ func (h *hearing) heard(node quorum.PublicKey) {
 func (h *hearing) passOn() {
 	h.passedOn = h.env.Now
 	maker, _ := h.book.maker(h.key.Ref)
-	grounds := []*record{maker}
+	grounds := []*record{maker, h.book.of(h.key.Ref)}
 	if h.claim != nil && h.claim.Yield != nil {
 		grounds = append(grounds, h.book.of(h.claim.Yield.Parent.Ref(h.env.Net)))
 	}
 	for _, r := range grounds {
-		if r != nil && r.certificate != nil {
-			h.tell(r.entered())
+		if last := r.lastEntry(); last != nil {
+			h.tell(&peer.Entered{Entry: *last})
 		}
 	}
 	h.tell(&peer.Register{Key: h.key.Ref, Claim: h.claim})

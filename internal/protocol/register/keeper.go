@@ -160,15 +160,11 @@ func (j judge) outdated(r *record) bool {
 	return slices.ContainsFunc(children, func(child *chain.Key) bool { return j.overtaken(child.Ref(j.env.Net)) })
 }
 
-// showEntry gives another anchor the entry of a record, if there is one, so that an old disk learns of it.
+// showEntry gives another anchor the last entry of a record, if there is one, so that an old disk learns of it.
 func (k *Keeper) showEntry(to quorum.PublicKey, r *record) {
-	if r != nil && r.certificate != nil && k.Fellow(to) {
-		k.env.Send(chain.Contact{Key: to}, r.entered())
+	if last := r.lastEntry(); last != nil && k.Fellow(to) {
+		k.env.Send(chain.Contact{Key: to}, &peer.Entered{Entry: *last})
 	}
-}
-
-func (r *record) entered() *peer.Entered {
-	return &peer.Entered{Entry: entry.Entry{Succession: r.Succession, Certificate: *r.certificate}}
 }
 
 // showLater tells a node of the latest key at its address, if that has expired and so cannot be proved otherwise.

@@ -128,6 +128,17 @@ func TestLeakedSecretsReviveNoKey(t *testing.T) {
 			a.expire()
 			a.passes = nil
 		},
+		"ThoughDisksWereRolledBackInTheNextHandover": func(a *anchors, s *section, real *entry.Claim, backups []*kv.Memory) {
+			a.tell(s.Roster[0], a.entered(real))
+			a.settle()
+			next := s.child(real)
+			next.file(next.renewal(3)) // The section stops before it shows this entry.
+			for i, n := range a.all {
+				a.settle()
+				a.restart(n, backups[i])
+			}
+			a.settle()
+		},
 		"ThoughEachDiskWasRolledBackInTurn": func(a *anchors, s *section, real *entry.Claim, backups []*kv.Memory) {
 			for i := range 2 * peer.PageEntries { // whose entries come first
 				other := a.section(address.Address{0, byte(i)}.Prefix(16), 1)
@@ -197,6 +208,23 @@ func TestAnExpiredKey(t *testing.T) {
 		a.expire()
 		next := s.child(first)
 		claim := next.renewal(2)
+		for range 2 {
+			next.file(claim)
+			a.settle()
+		}
+		next.demand(claim, everyAnchor)
+	})
+	t.Run("IsKnownByThatEntryAtAnAnchorThatHoldsItsSuccessor", func(t *testing.T) {
+		a, s := known(t)
+		a.settle() // so that the copies after the start are over
+		first := s.renewal(1)
+		a.tell(s.Roster[0], a.entered(first), a.all[0])
+		a.settle()
+		next := s.child(first)
+		claim := next.renewal(2)
+		next.file(claim, a.all[0])
+		a.settle()
+		a.expire()
 		for range 2 {
 			next.file(claim)
 			a.settle()
