@@ -25,6 +25,7 @@ type fakeMailbox struct {
 	rand    *rand.Rand
 	limit   int
 	closed  bool            // to every sender, as when the section's disks are full
+	idle    bool            // and so closed until it is read
 	letters []client.Letter // that are not acknowledged
 	heads   map[mail.Stream]uint64
 	acked   map[mail.Stream]uint64
@@ -111,6 +112,7 @@ func (r *fakeReader) Drain(ctx context.Context) iter.Seq2[client.Letter, error] 
 	return func(yield func(client.Letter, error) bool) {
 		streams := map[mail.Stream][]client.Letter{}
 		r.box.locked(func() {
+			r.box.idle = false
 			for _, letter := range r.box.letters {
 				if stream := letter.Message.Stream; letter.Position.Number > r.yielded[stream] {
 					streams[stream] = append(streams[stream], letter)
@@ -236,7 +238,7 @@ func (w *fakeWriter) offer(p *fakePosting, payload []byte) bool {
 	for _, size := range b.sizes {
 		total, senders = total+size, senders+min(size, 1)
 	}
-	if p.refused = b.closed || total >= b.limit && b.sizes[from] >= b.limit/senders; p.refused {
+	if p.refused = b.closed || b.idle || total >= b.limit && b.sizes[from] >= b.limit/senders; p.refused {
 		return false
 	}
 	p.delivery.Message = mail.Message{Stream: w.stream, After: mail.Position{Number: w.sent}, Payload: payload}
@@ -256,7 +258,9 @@ func (p *fakePosting) Delivered(ctx context.Context) (client.Delivery, error) {
 	}
 	err := context.Cause(ctx)
 	p.box.locked(func() {
-		if p.refused {
+		if p.refused && p.box.idle {
+			err = errors.Join(err, mail.ErrNotRead)
+		} else if p.refused {
 			err = errors.Join(err, mail.ErrMailboxFull)
 		}
 	})

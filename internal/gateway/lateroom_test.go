@@ -53,3 +53,17 @@ func TestALogThatIsFullOfLiveKeysRefusesAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// A gateway that has had nothing to send has not read its log either.
+func TestALogWhoseMailboxIsIdleReadsItAndGoesOn(t *testing.T) {
+	withUser(t, LeastMailbox, func(u *user) {
+		u.locked(func() { u.idle = true })
+		u.use("first")
+		if u.refusesAPost() {
+			u.t.Fatal("a new key is refused")
+		}
+		if u.use("second") != 1 {
+			u.t.Error("a new key is not granted")
+		}
+	})
+}

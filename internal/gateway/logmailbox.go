@@ -68,8 +68,8 @@ type logMailbox struct {
 	writers [maxWriters]pageWriter
 	refused [maxWriters]atomic.Bool
 	room    chan struct{}             // has an element once a refused letter has been taken, or letters are lost
-	late    atomic.Bool               // such a letter has been taken since the last reading began
-	freed   atomic.Pointer[time.Time] // when a cleaning last made room
+	late    atomic.Bool               // a letter has been refused, or then taken, since the last reading began
+	freed   atomic.Pointer[time.Time] // when a cleaning last made room, or the mailbox was last called idle
 	log     *slog.Logger
 	former  formerUses
 	// newReader returns a reader that has had no letter. The one before is not used again.
@@ -222,6 +222,7 @@ func (m *logMailbox) write(ctx context.Context, pages []keylog.Page) (stream [8]
 			delivery, err := m.await(ctx, posted[i])
 			switch {
 			case errors.Is(err, mail.ErrMailboxFull):
+				m.noteRefusal(err)
 				m.awaitRoom(ctx, writer, posted[i:])
 				return stream, errNotWritten
 			case errors.Is(err, mail.ErrConflict):
@@ -272,10 +273,20 @@ func (m *logMailbox) await(ctx context.Context, letter posting) (client.Delivery
 	}
 }
 
+// noteRefusal calls for a reading, which is all that an idle mailbox needs. The log otherwise reads only as it grows.
+// The reading follows any refusal, since the reason is one member's word.
+func (m *logMailbox) noteRefusal(err error) {
+	m.late.Store(true)
+	if errors.Is(err, mail.ErrNotRead) {
+		m.freed.Store(new(time.Now()))
+	} else {
+		m.log.Warn("the gateway takes no new messages", "reason", errLogFull)
+	}
+}
+
 // awaitRoom sets a writer aside until its letters, which its client goes on offering, have been taken.
 // The first of those may fill the mailbox again, so each one calls for cleaning.
 func (m *logMailbox) awaitRoom(ctx context.Context, writer int, letters []posting) {
-	m.log.Warn("the gateway takes no new messages", "reason", errLogFull)
 	m.refused[writer].Store(true)
 	go func() {
 		for i, letter := range letters {
