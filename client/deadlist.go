@@ -46,7 +46,10 @@ func (d DeadList) add(ctx context.Context, job *Letter, attempts int, reason str
 		return err
 	}
 	if _, err := sending.Accepted(ctx); errors.Is(err, mail.ErrMailboxFull) {
-		d.c.config.Log.Warn("the dead list is full, and a job's group waits until it is emptied or retried", "id", job.ID())
+		// An idle mailbox needs only a reading. That follows any refusal, since the reason is one member's word.
+		if _, unread := d.deaths(ctx); unread != nil || !errors.Is(err, mail.ErrNotRead) {
+			d.c.config.Log.Warn("the dead list is full, and a job's group waits until it is emptied or retried", "id", job.ID())
+		}
 	}
 	_, err = sending.Delivered(ctx)
 	return err

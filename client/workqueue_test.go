@@ -164,6 +164,20 @@ func TestADeadJobStaysDeadWithoutTheQueuesState(t *testing.T) {
 	})
 }
 
+// Nobody reads a dead list as a rule, so its mailbox is among the first to be refused as idle.
+func TestAnIdleDeadListTakesAJob(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.postJobs("a1", "a2")
+		c := w.open(client.Config{Secret: bob()})
+		k := w.crew(c, client.WorkConfig{})
+		k.gets("a1/1")
+		w.do(func() { w.idle = client.IdentityOf(mail.DeadListSecret(bob())).Address() })
+		w.must(k.jobs["a1"].Bury(w.within(time.Minute), errors.New("bad")))
+		k.gets("a2/1")
+		w.deadAre(c, "a1/1 bad")
+	})
+}
+
 func TestADeadListIsRetriedAndEmptied(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.postJobs("a1", "b1", "c1", "d1", "a2")

@@ -3,6 +3,7 @@
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
+import { RefusedError } from "./api.js";
 import { type Envelope, maxAttempts, type Origin, shortReason } from "./envelope.js";
 import { formatIdentity, Identity, parseIdentity } from "./identity.js";
 import type { ReceiveOptions } from "./inbox.js";
@@ -104,6 +105,8 @@ interface ListReader {
 export class DeadList {
   /** Two retries at once would repeat a job. */
   private readonly turns = new Queue();
+  /** The jobs that are on their way here, and have not caused a reading. */
+  private readonly burials = new Set<Original>();
 
   constructor(private readonly owner: Identity, private readonly posts: Posts, private readonly open: () => Promise<ListReader>) {}
 
@@ -142,7 +145,15 @@ export class DeadList {
       from: parseIdentity(job.from), id: job.id, deaths: Math.min((job.origin?.deaths ?? 0) + 1, maxAttempts),
       died: new Date(), attempts, reason: shortReason(reason), bare: !job.envelope, clear: !job.encrypted,
     };
-    await this.post(deadListIdentity(this.owner), { ...(job.envelope ?? blank), origin }, job.data);
+    this.burials.add(job);
+    await this.post(deadListIdentity(this.owner), { ...(job.envelope ?? blank), origin }, job.data).finally(() => this.burials.delete(job));
+  }
+
+  /** Is for the client. Nobody reads a dead list as a rule, so a burial may be refused until somebody has. */
+  async hear(trouble: unknown): Promise<void> {
+    if (!(trouble instanceof RefusedError && trouble.notRead) || this.burials.size === 0) return;
+    this.burials.clear();
+    await this.jobs();
   }
 
   private post(to: Identity, envelope: Envelope, data: Uint8Array) {

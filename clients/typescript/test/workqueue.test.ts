@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { RefusedError } from "../src/api.js";
 import {
   BadJobError, Client, Identity, type Job, memoryStore, type Network, type Options, parseNetwork, RetryError,
 } from "../src/index.js";
@@ -76,6 +77,22 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
     const attempts = had.filter((job) => job === "a-slow").length;
     assert.deepEqual(await seen(await open(t, options), true), [`a-slow/${attempts + 1}`]);
     assert.deepEqual(await seen(await open(t, { identity: options.identity }), false), ["a-slow/1", "b-good/1", "c-next/1"]);
+  });
+
+  test("a dead list that is refused as idle is read, and then takes its job", { timeout: 30_000 }, async (t) => {
+    const bob = await open(t);
+    await post(t, bob.identity, "a-bad");
+    const { posts, section } = bob as any;
+    const [readings, send] = [t.mock.method(bob as any, "openDeadList"), posts.post.bind(posts)];
+    t.mock.method(posts, "post", async (...args: unknown[]) => {
+      for (const before = readings.mock.callCount(); readings.mock.callCount() === before; ) {
+        await sleep(100, undefined, { signal: t.signal });
+        section.around.onTrouble(new RefusedError("mailbox full", "the member refused", true));
+      }
+      return send(...args);
+    });
+    await bob.work(() => Promise.reject(new BadJobError("bad")), { untilEmpty: true });
+    assert.deepEqual((await bob.deadList.jobs()).map(text), ["a-bad"]);
   });
 
   test("a second queue of one client goes on from the first, and neither loads the store", async (t) => {
