@@ -106,6 +106,16 @@ The first design had the link and the refounding, and one paragraph on revisions
 
 The majority has a cost: liars that fall silent count as absent. Four of them and nine dead members need people, where a third would have healed.
 
+## What an attack on the code found
+
+All three were inside the assumptions, and in no model.
+
+| Fault | Mend |
+|---|---|
+| A held claim replaced the last entry at its prefix, and only entries were copied. So a restored anchor copied nothing for a section that had stopped in a handover. After restores in turn, all four signed a rival for the key before. | A record without an entry keeps the one before. |
+| Two honest anchors and a liar made an entry that no anchor was shown. One of the two was restored and copied the others, and then voted for a rival. That is the second row above, which came back when the design was cut down. | An anchor that is copied repeats each record without an entry: it sends the claim, or resumes the hearing. |
+| In a network without the register, one hostile leader could have a link signed that rebinds from none to none. Released clients cannot read it. | Members refuse a rebinding that changes nothing. |
+
 ## What the models leave out
 
 - The members' agreement is ideal, and so is a hearing but for its first polka. Only the model of the entry gives anchors clocks of their own.

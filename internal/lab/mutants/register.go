@@ -29,6 +29,14 @@ func registers() []mutant {
 		"k.Entered(&m.Entries[i])", "_ = i",
 		anchors("TestLeakedSecretsReviveNoKey"), "signed rivals",
 	}, {
+		"register: a held claim displaces the last entry", keeper + "book.go",
+		"r.before = b.at(prefix).lastEntry()", "r.before = nil",
+		anchors("TestAnExpiredKey"), "the anchors have signed",
+	}, {
+		"register: a copy leaves out what has no entry", keeper + "copier.go",
+		"k.repeat(from, r)", "_ = r",
+		anchors("TestACopyHas"), "signed rivals",
+	}, {
 		"register: an absorption needs no genuine yield", keeper + "judge.go",
 		"claim.Yield == nil || j.yielded(claim.Yield)", "true",
 		anchors("TestAnAbsorption"), "the anchors have signed",

@@ -16,7 +16,7 @@ import (
 // copyEvery is how often an anchor asks again for a page that has not come.
 const copyEvery = 30 * time.Second
 
-// copier fetches the other anchors' entries once after each start, since the disk may be an old or an empty one.
+// copier fetches the other anchors' records once after each start, since the disk may be an old or an empty one.
 // Otherwise disks that are lost one after another would together forget the successor of a section that has stopped.
 // Nothing waits for the copy: a hearing asks the others about its own key.
 type copier struct {
@@ -48,12 +48,13 @@ func (k *Keeper) askForPages() {
 	}
 }
 
-// AskRegister gives another anchor a page of entries.
+// AskRegister gives another anchor a page of entries, and repeats the page's records that have none.
 func (k *Keeper) AskRegister(from quorum.PublicKey, m *peer.AskRegister) {
 	if !k.Fellow(from) || m.From.Len() > chain.MaxDepth {
 		return
 	}
 	page, seen := &peer.RegisterPage{From: m.From}, 0
+	var unentered []*record
 	k.env.Store.Scan(place(recordRow, m.From), kv.Beyond(kv.Key(kv.Register, []byte{recordRow})), func(_, value []byte) bool {
 		r := new(record)
 		if wire.Decode(bytes.Clone(value), r) != nil {
@@ -66,9 +67,28 @@ func (k *Keeper) AskRegister(from quorum.PublicKey, m *peer.AskRegister) {
 		if last := r.lastEntry(); last != nil && k.env.Net.Bound(k.env.Now, &last.Parent) {
 			page.Entries = append(page.Entries, peer.Entered{Entry: *last})
 		}
+		if r.certificate == nil && k.registrar(&r.Parent) != nil {
+			unentered = append(unentered, r)
+		}
 		return true
 	})
 	k.env.Send(chain.Contact{Key: from}, page)
+	for _, r := range unentered {
+		k.repeat(from, r)
+	}
+}
+
+// repeat puts a record without an entry to another anchor again, in the way that it came. The entry may exist though no
+// anchor was shown it, and the other may have forgotten that it signed.
+func (k *Keeper) repeat(to quorum.PublicKey, r *record) {
+	key := chain.Trusted{Key: &r.Parent, Ref: r.Parent.Ref(k.env.Net)}
+	switch {
+	case k.overtaken(key.Ref):
+	case r.stage == final && k.book.votes(key.Ref) != nil:
+		k.hearing(key).drive() // which shows the decision
+	case r.Intents != nil:
+		k.env.Send(chain.Contact{Key: to}, &peer.Register{Key: key.Ref, Claim: &r.Claim})
+	}
 }
 
 // RegisterPage takes a page, and asks for the next.

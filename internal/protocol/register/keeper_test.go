@@ -191,6 +191,50 @@ func TestAnAnchorVotesForNoRivalOfWhatItHolds(t *testing.T) {
 	}
 }
 
+// Two honest anchors and a liar make an entry, which no anchor is shown. One of the two then loses its disk, and copies
+// the others. The other is away when leaked secrets bring a rival.
+func TestACopyHasWhatAnotherAnchorHasOnlySigned(t *testing.T) {
+	for name, sign := range map[string]func(*anchors, *section){
+		"Held": func(a *anchors, s *section) {
+			s.file(s.renewal(1))
+			a.settle()
+			a.expire()
+		},
+		"Decided": func(a *anchors, s *section) {
+			a.expire()
+			s.file(s.renewal(1))
+			a.settle()
+		},
+		"Refounded": func(a *anchors, s *section) {
+			a.expire()
+			s.refounded(0b1111, 16*time.Minute, func() {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, s := known(t)
+			restored, witness, liar, absent := a.all[0], a.all[1], a.all[2], a.all[3]
+			backup, pretence := restored.Store.(*kv.Memory).Clone(), liar.Store.(*kv.Memory).Clone()
+			a.all = []*anchor{restored, witness, liar}
+			if sign(a, s); len(a.signers(s)) != 1 {
+				t.Fatalf("the anchors have signed %v", a.signers(s))
+			}
+			a.run(time.Hour, time.Minute)
+			a.all = []*anchor{restored, witness, absent}
+			a.restart(restored, backup)
+			a.settle()
+			a.all = []*anchor{restored, liar, absent}
+			a.restart(liar, pretence)
+			for range 3 {
+				s.file(s.renewal(2))
+				a.settle()
+			}
+			if signed := a.signers(s); len(signed) > 1 {
+				t.Fatalf("anchors have signed rivals: %v", signed)
+			}
+		})
+	}
+}
+
 func TestAnExpiredKey(t *testing.T) {
 	t.Run("GetsTheSuccessorThatOneAnchorHolds", func(t *testing.T) {
 		a, s := known(t)
