@@ -30,6 +30,7 @@ Until unread mail takes 128 MiB, nothing is noted or sent. After that a read cos
 - **A new mailbox** takes a first letter until unread mail is at 768 MiB. After that its owner must read once, though it is empty.
 - **A reader that is back** finds all that had a receipt, and mail is taken again within three seconds of the first read.
 - **Allowed senders** keep the room that they have in a crowded section, and the owner can always make rules.
+- **A gateway's key log and a dead list** are mailboxes that nobody reads for days. Their writers read them after a refusal. At first they did not: a gateway that had sent nothing for a day refused every post, and a dead job held up its group.
 
 ## Tried
 

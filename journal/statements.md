@@ -19,7 +19,7 @@ Only the last was built. The others' figures are estimates.
 | Witnesses keep a call open, and tell the reader of mail that it has not fetched | No CPU, but nine connections and calls | Nothing, and it is faster | No. That is 576 KiB of the members' budgets for each reader, so a section of 25 holds 1,070. The lab, whose clients share connections, would have hidden it. |
 | One call with a nonce at each upkeep, which witnesses answer | A call every 45 s | One liar has 45 s, and not 16 | No |
 | One statement that witnesses sign together | A push | Nothing, if the reader can date it | No. Members must agree on a root, and each reader checks nine signatures, or a second round makes them one. |
-| **One member's statement, by turns** | **A push of about 500 bytes every 12 s, and a few hashes** | Nothing | Chosen |
+| **One member's statement, by turns** | **A push of about 500 bytes every 12 s, and a few hashes** | Mail that a third lacks waits for repair | Chosen |
 
 ## Dating a statement
 
