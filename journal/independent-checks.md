@@ -96,7 +96,27 @@ What [the promises](../docs/promises.md) and the guide say was covered thus:
 Not run on these commits: the rest of `make record`, `make everyday`, `make audit`, `make full-disks` and `make mutants`. So reports of rollbacks, `leave`, salvage, rescues, sending without anchors, overload and stale sections have no such check after the last fixes.
 `outsider` and the sweep ran before the fix of GU8 and 48242fe2. The change to the sweep's driver in 5cce6890 has since had a second reader.
 
+## The register, GU9, statements and idle mailboxes
+
+A second model, which wrote none of these, read and attacked them at 5d8dbc8e, on seven shared cores.
+
+| Subject | Verdict |
+|---|---|
+| The register | **Two ways to fork a key,** each with a restored anchor that had copied the others. [Both are fixed](register.md#what-an-attack-on-the-code-found), and were shown on four keepers and not on real processes. Reading found none by clocks, merges, splits, revisions or rescues. |
+| A network without the register | It refuses entered links. **One hostile leader could make it sign a rebinding,** which is fixed. |
+| The five scripts | They keep the demand for every letter, once and in order, and add a letter and two receipt files. Exit code 6 with its reason is how a reader is told of a refounding, so `b` and `c1` rightly demand it. `c1` and `c2` had 30 s, and now wait for the expiry, which is six hours by default. The design promises no more. |
+| Their runs | `a1` healed in 5.7 s, `a2` in 3.0, `b` in 125, `c1` in 114 and `c2` in 87. |
+| GU9's changed tests | As strict. `hidingRanks` and `TestAFurtherQuestion…` let honest members show an announced rank, as real ones do. TypeScript's old-rank test now looks at the receipt, and its flush test takes the lower of two ranks. The helpers for repeats now give `Rank`. Without it their older tests pass too, but for one whose fake plants an unchecked rank under the repeat's. The new vectors only add cases. |
+| GU9 on real processes | Two sections of seven, with all four kinds of client, 14 restores and three lost states in 150 s: 8,057 receipts, and none lost, repeated or out of order. It lacked nine confirmations, and the three that it named were from a `recv` without `--confirm-all`. It had no liar and no fast clock, which only the simulator and the fakes have. |
+| Statements | The bound holds for mail that the honest members have. **A liar that leads can keep a message from eight members, and pass on their statements.** In four simulated runs a simple liar then hid it for 24 to 48 s, and for 1 to 31 s from a reader that audits. One that chooses its statements could do so until all eight have repaired (argued). The manual now says so. No way was found to hide that a mailbox is read. |
+| Idle mailboxes | No way was found to strand accepted mail, or to refuse a mailbox that is being read. **A gateway's key log and a dead list went idle,** which [is fixed](room-follows-readers.md#who-is-refused). The first was shown on real processes, before and after. |
+| `rescue --wait` | It gives up no defence of the released command, which is still the default. The same quorum deceives a person's survey. But the person signs after the expiry, and may have heard by then that the absent are back. The manual's steps use `--wait`, and its risk is in the list of a rescue's. |
+
+Of the 17 scripts that showed the losses, defaults and hangs found at 252d2197, 16 pass unchanged. `answers_grow` passes once its recipient has `--confirm-all`, which keeps its demand.
+
 ## Leads that were not followed
 
 - In `sim --jobs --seed 2122` at f80a88cd, a reader that follows its mailbox had four of five answers, and waited for about a minute on two nodes that had lost power. Real connections are pinged, which the simulator leaves out.
 - TypeScript's `close` hung once for 30 s in the sweep. 18 replays did not repeat that.
+- `sim --register --seed 94033` fails at 5d8dbc8e, as did no other of 60 new seeds. The check for lapses runs 6 ms after a refounded section's link, which takes 20 ms to reach an anchor. The check was left as it is.
+- In a second run of two sections of seven under faults, one node's admin port refused connections for the 200 s after its first fault, some 8 s after the founding. Its log was not kept. No mail of 13,662 receipts was lost.
