@@ -127,6 +127,24 @@ Of the packets that four machines sent, 44% were bare acknowledgements, and a te
 
 **Question.** Batches are longer from 30% busy on, busy relays pass fewer copies of a wide question, and a missing key comes with the mail. The simulator fails as the last run did, and with these it heals, narrowly. Do the machines?
 
+**Answer. It passed,** at 9f3bce46 with seed 7. All 1,012,556 messages had receipts in time, and were read once and in order. [The report](the-climb-260-report.txt) is made from [the merged summary](the-climb-260.gz).
+These were other machines, and the stores were on their own disks, so the change of the build is not all of the difference.
+
+| | The failed run | This one | Aim |
+|---|---|---|---|
+| Quiet: p50, p99 (ms) | 644, 1,332 | 802, 1,170 | p99 of 800 |
+| Quiet: CPU (ms), frames and kB for a message | 44, 44, 172 | 35, 29, 166 | A third over 30 ms and 160 kB |
+| Quiet: the median machine is busy for | 52% | 41% | 35% |
+| Takeovers a second in the second half of the cut | 2,023 | 390 | |
+| Frames a second, in thousands, in each 10 s after the heal | 225, 198, 187 | 171, 108, 108 | |
+| The last receipt after the heal (s) | Over 65 | 13.5 | 30 |
+| Largest node (MiB) | 128 | 86 | 80 |
+
+## 900 machines
+
+**Question.** At 260 machines a source has met most destinations before. With 1,500 sections nearly every message needs a new connection and a new key, and the loss makes four times the new keys. Does the healing still end, and is the forecast right?
+1,000 machines would take all that is left of the budget, with a minute to spare, and a run that is cut off has no verdict. So this one has 900.
+
 ## The prediction for 500 and 1,000 machines
 
 This is from [the forecast](forecast.md), fitted to the passes on 25 and 100 machines, before any larger run had passed.
