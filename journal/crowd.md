@@ -108,3 +108,18 @@ The network keeps up, with about 200 messages in flight throughout. **The aim, a
 The machine was full: the nodes took 19 to 21 cores, the generator 7 and 17 GiB, and the hypervisor up to 4. The network carried its load, and its backlog fell from 70 s on.
 
 Keys were not the load: `Tell`s and their relaying took 0.4 cores. Readers were. Their audits were 4,000 calls a second, and most of the syncs, which all nodes made on one disk and which took up to 130 ms at the median. The simulator gives each node a disk of its own, and the generator all the cores that it needs.
+
+## The whole crowd, with statements
+
+**It collapsed.** That was one run on an older machine of 32 cores, with [statements](statements.md). The first 10 s had a p99 of 2.0 s. From 20 s on the backlog grew, and 14,945 of 27,022 messages had receipts when it was stopped. It left only its lines of progress, so what follows is inferred from smaller runs.
+
+**The nodes took 16 cores before any mail, but they were not idle.** For those 80 s the lab was starting 78,000 readers, each of which asks a quorum. With 140 nodes that phase takes 1.6 to 2.1 cores, and 2.4 with audits. Once all have started, nodes and mail together take 1.1.
+
+We suspected the statements: a slow section makes them late, and its readers then audit. The simulator ran the 140 nodes with the fork and too few cores, just before and after that change.
+
+| Cores | Receipts in 90 s, with audits | With statements |
+|---|---|---|
+| 1.2 | 1,230 | 2,013 |
+| 0.8 | 416 | 903 |
+
+So statements make an overload no worse, and do not prevent one. With 1.2 cores, calls rose from 175 a second to 2,900 after the first handovers, and only about 300 were reads. Routed questions for clients rose with them. **We think that idle clients' checks of the key feed the overload:** each handover has them all fetch a link and a census, and a slow answer sends a client on to other nodes. An idle client holds no `Busy`, which comes only with a `Send`. That is the next thing to test.

@@ -99,3 +99,17 @@ What is left takes about 5 s of CPU: half for the leaps, and half for a table ce
 
 The target, a p99 of 2 s, is missed. A message takes 35 to 48 ms of CPU, so these cores cannot carry 100 a second at all. The tail is in the first 10 to 20 s, when each section's quorum leaps and certifies for every other.
 The anchors are stale in this workload too, and walk while the network starts, before time 0.
+
+### Anchors that are late
+
+With seed 7711 that workload collapsed. A shorter run with logs showed two anchors still behind at time 0. They had all the links, but their answers had come without enough trails, since the sections had only just started. They then waited out a timeout of up to 25 s, which they had set while the cores were full. Until most anchors have a key, sections walk.
+An anchor that lacks only trails now asks again at a calm machine's pace. We take that for the cause of the collapse, whose own run kept no logs.
+
+| Real, `stale-leaps.json` | Seed | p50 | p99 | Slowest | Verdict |
+|---|---|---|---|---|---|
+| Before | 7711 | 30 s | 80 s | 85 s | 1,324 late |
+| Before, for 20 s | 7711 | 1.0 s | 12 s | 15 s | Passes |
+| With the change | 7711 | 0.64 s | 2.7 s | 3.8 s | Passes |
+| That, and the longer batches for busy machines, on a busier host | 7712 | 1.0 s | 5.4 s | 11 s | Passes |
+
+**The aim of 2 s is still missed,** and in the last run also after the first 10 s. The petitioner could send its leap with `AskEntries`, which would save a round trip. But members that have leapt would get its first link again, against P5, so that was not built.

@@ -15,6 +15,8 @@ What is left is the start. Each new client gives its late question to nine membe
 At d8fe1d91 the test's run has no receipt in its first 10 s, 7 in the next, and 113 a second after 50 s. It has no question about a key, so [proofs](../keys-with-mail.md) play no part.
 In the first 20 s, polls and their answers are six frames in ten. One poll by each of 200 members is 9,600 packets, or over 3 s of both cores. So the cure is fewer pollers or no opening question, and not an order among the mail that waits.
 
+[Statements](../statements.md) do not help, since they spare only readers that have started. The first 10 s still have no receipt.
+
 **Test.** `TestFullMachines/OneOffSenders`, in `internal/lab/sim`, passes. `TestACrowdOfClientsThatStartAtOnce` is expected to fail. On real processes, run `lanternet-lab bench workloads/busy-one-off.json` on seven cores.
 
 **Known issue.** When a thousand clients or more start at once on a few sections with no CPU to spare, next to no mail moves for 20 to 30 s. Nothing is lost.

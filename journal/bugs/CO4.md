@@ -85,4 +85,17 @@ With the pause the third run had 1,436 after four minutes. We think that such ma
 
 Stale nodes and clients no longer bring a network down: 1,200 nodes with 100,000 clients keep up in the simulator, and delivered all their mail [on real processes](../crowd.md#the-whole-crowd-on-real-processes). Some of that was late, since 78,000 readers filled the one machine, but keys took only 0.4 of its cores. So what is left here is the walk without anchors.
 
+### Without the anchors, on real processes
+
+The three anchors were frozen from time 0. The nodes had three cores, and each row is one run.
+
+| Workload | Build | Outcome |
+|---|---|---|
+| `stale-leaps.json`, seed 7721 | ac3d8831, and an anchor's quicker retry | 475 of 2,562 receipts after 224 s, and 2,084 when the clients stopped after 529 s. All but two that were never accepted arrived, once and in order, but we did not see the end without anchors. |
+| | 252d2197 | 287 after 228 s, when it was stopped |
+| [`stale-crowd.json` at 140 nodes](../statements.md#what-it-gains), with the fork, seed 7722 | 9f3bce46 | Passes, with p50 1.0 s, p99 6.5 s and the slowest 8.4 s |
+| | 252d2197, on a busier host | All arrive, 709 late, with p50 21 s, p99 54 s and the slowest 70 s |
+
+Nothing false was accepted, and both builds reported the fork. [With the anchors up, the whole crowd has since collapsed once](../crowd.md#the-whole-crowd-with-statements).
+
 **Known issue.** When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen.
