@@ -96,3 +96,5 @@ This is the prediction for 200 machines, from those two runs, made before any su
 
 The next run had 260 machines, and another rule for batches, and [failed](the-climb.md#260-machines). Against it the same fit was 19% low for the quiet CPU, and 9% for the busy cores. It had 1.64 cores for the healing, where the machines were full at 1.82.
 **The model knows nothing of searches that feed themselves,** so a figure near 1.7 cores is a warning and not a pass.
+
+The second run on 260 passed. [The manual](../docs/scale.md#the-target) has the same fit's errors against it, and takes its own figures from that run alone.

@@ -153,3 +153,13 @@ This is from [the forecast](forecast.md), fitted to the passes on 25 and 100 mac
 |---|---|---|---|---|
 | 500 | 6.1, 35, 173, 36.3 | 699, 1,069 | 1.00, 1.14, 1.73 | 75, 108 |
 | 1,000 | 6.8, 35, 175, 36.8 | 700, 1,073 | 1.01, 1.15, 1.81 | 79, 115 |
+
+**This one replaces it.** It is fitted to the pass on 260 machines alone, whose build batches more and asks less widely. No larger run of that build had been made.
+
+| Machines | Quiet: hops, frames, kB, CPU ms | p50, p99 (ms) | Busy cores: quiet, loss, healing | Healing: CPU ms, largest node MiB |
+|---|---|---|---|---|
+| 260, measured | 5.2, 29, 166, 34.5 | 802, 1,170 | 0.84, 0.95, 1.39 | 62, 86 |
+| 500 | 5.8, 29, 168, 35.2 | 802, 1,172 | 0.85, 1.00, 1.49 | 66, 90 |
+| 1,000 | 6.5, 29, 170, 35.8 | 802, 1,174 | 0.86, 1.01, 1.56 | 69, 95 |
+
+After the loss it has 2.5 new keys a second on 500 machines, and 4.9 on 1,000. It leaves out the hot recipient, who gets 37 messages a second on 1,000 machines, and the delay of first packets.

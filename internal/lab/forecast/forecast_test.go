@@ -78,8 +78,8 @@ func TestASmallRunPredictsALargerOne(t *testing.T) {
 
 // These are the errors that docs/scale.md states, in percent.
 func TestTheErrorOnARunThatWasNotFitted(t *testing.T) {
-	stated, later := forecast.Figures{-1, 1, 29, 4, -4, -12, -7, 4, -1, -18, -39, -8, -11, -6, -10, -9}, realRun(t, 100)
-	for i, predicted := range forecast.Fit(realRun(t, 25)).Predict(standIn(t, 100), later.Age) {
+	stated, later := forecast.Figures{5, 0, -25, 20, 3, 3, -13, -9, -6, 18, -6, 3, 18, 13, 18, 17}, realRun(t, 260)
+	for i, predicted := range forecast.Fit(realRun(t, 25), realRun(t, 100)).Predict(standIn(t, 260), later.Age) {
 		if got := math.Round(100 * (predicted/later.Figures[i] - 1)); got != stated[i] {
 			t.Errorf("%v: the error is %v%%, and the manual says %v%%", forecast.Figure(i), got, stated[i])
 		}
