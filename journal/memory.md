@@ -118,3 +118,5 @@ That overloads them. The four largest were leaders, with 80 to 85 MiB and about 
 
 So nothing large is live, and the peak was the collector's room: twice what is live, and a quarter more for gaps. A busy heap now grows to 30 MiB, or to twice what is live less 16.
 That leaves over 7 MiB for garbage at any size, and nearly the old share in a real overload. The largest node then had 76 MiB, in a run that shared its cores and was further behind.
+
+**The aim of 80 MiB is still missed.** On 260 machines the largest node had 128 MiB in the run that failed. In the one that passed it had 64 when quiet, 81 in the loss and 86 after the healing. Five cores did not reproduce those peaks, so we have no profile of them.

@@ -93,6 +93,7 @@ Now the target is 600 ms at 30% busy, and 1 s from 40%. `Scarce` holds from 25%,
 | The prompt rule, with the outbox's two thirds | 631 | 859 | 0.69 | 36 | 57% |
 | **Now** | 851 | 1,194 | 0.32 | 22 | 44% |
 
+260 machines then passed, with this and other changes. When quiet they were 41% busy, a message took 0.34 rounds, 29 frames and 35 ms, and p50 and p99 were 802 and 1,170 ms.
 So such machines miss the p99 of 800 ms by rule.
 
 **The outbox may use two thirds of the slack,** and not half, since what it leaves goes to the inbox. A model of 40 sections with 220 ms of slack gave 0.683 rounds a message for a half, 0.662 for 0.6, 0.650 for 0.7 and 0.655 for all.
