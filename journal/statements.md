@@ -19,7 +19,7 @@ Only the last was built. The others' figures are estimates.
 | Witnesses keep a call open, and tell the reader of mail that it has not fetched | No CPU, but nine connections and calls | Nothing, and it is faster | No. That is 576 KiB of the members' budgets for each reader, so a section of 25 holds 1,070. The lab, whose clients share connections, would have hidden it. |
 | One call with a nonce at each upkeep, which witnesses answer | A call every 45 s | One liar has 45 s, and not 16 | No |
 | One statement that witnesses sign together | A push | Nothing, if the reader can date it | No. Members must agree on a root, and each reader checks nine signatures, or a second round makes them one. |
-| **One member's statement, by turns** | **A push of about 500 bytes every 12 s, and a few hashes** | Mail that a third lacks waits for repair | Chosen |
+| **One member's statement, by turns** | **A push of about 500 bytes every 12 s, and a few hashes** | The liar knows whom the reader checks next | Chosen |
 
 ## Dating a statement
 
@@ -35,7 +35,8 @@ A member whose clock is stepped during a subscription can have one statement pas
 
 Our first rule took any recent statement for an audit. Two liars then cover for each other for good. The second counted distinct members, but still audited the nearest first: liars use their statements, and then their audits, which doubles the bound. [The model](../model/README.md#statements) has both as planted flaws.
 
-The panel is witnesses, and not the whole section, whose members audits used to visit in 400 s. An honest member that lacks a message must now get it by repair before its statement shows it. A mailbox that is not empty at some member of the panel is still audited at all.
+The panel was at first only witnesses. An independent check broke that: a liar that leads keeps a message from eight honest members, and passes on their statements until they have repaired. The reader now needs a quorum, which shares an honest member with the signers of any receipt. So each member that lies or lacks the mail hides it for 16 s at most, as with audits.
+The worst case is thus the same, but easier to reach. Against audits the liar had to guess which members are nearest to the reader, and here it chooses their order. So the 24 to 48 s that the check measured can still occur. The figures below are from the smaller panel, whose opening was half as large.
 
 ## What it gains
 

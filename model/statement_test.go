@@ -6,7 +6,8 @@ import (
 )
 
 // A reader follows its mailbox at a liar, which serves no mail. It audits the other members itself, unless the liar has
-// passed on enough of their statements that the mailbox is empty. Two of those members lie too, and one is honest.
+// passed on enough of their statements that the mailbox is empty. Two of those members lie too, or lack the mail, and one
+// is honest and has it.
 // The liar can get an honest statement at any moment, and show it at any later one.
 
 const (

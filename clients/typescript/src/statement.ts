@@ -6,7 +6,7 @@ import { visit } from "./downlink.js";
 import { Device, type Pass } from "./mail.js";
 import type { Network } from "./network.js";
 import type { Deadline } from "./patience.js";
-import { signedBy, witnesses } from "./quorum.js";
+import { quorum, signedBy } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import { rootOf } from "./stamp.js";
 import { bool, decode, type Decoded, digest, Hash, hash, type Hex, list, Signature, struct, time } from "./wire.js";
@@ -36,8 +36,8 @@ export type Stating = (statement: Uint8Array, subscription: Subscription) => voi
 
 /**
  * Chooses the member for each of a follower's visits, and prolongs a visit while statements show that no mail is withheld.
- * That is while k other members have had none in the last k visits' time, for each k under the number of witnesses.
- * The next visits go to those checked longest ago, so each liar hides mail for one visit's time at most.
+ * That is while k other members have had none in the last k visits' time, for each k under a quorum.
+ * The next visits go to those checked longest ago, so each that lies or lacks mail hides it for one visit's time at most.
  */
 export class Visits {
   /** When each member last had no mail, or was visited. That steers the visits until `steersUntil`. */
@@ -73,13 +73,13 @@ export class Visits {
       const made = Math.min(began + said.time - first.get(said.member)!, now);
       emptyAt.set(said.member, Math.max(emptyAt.get(said.member) ?? made, made));
       const latest = roster.map((key) => emptyAt.get(key) ?? -Infinity).sort((a, b) => (a < b ? 1 : -1));
-      const lapses = latest.slice(0, witnesses(roster) - 1).map((at, k) => at + (k + 1) * visit);
+      const lapses = latest.slice(0, quorum(roster) - 1).map((at, k) => at + (k + 1) * visit);
       const until = Math.min(...lapses, began + around.network.skew * 0.8); // before the pass expires
       if (until <= ends) return;
       deadline.restart((ends = until) - now);
       for (const [key, at] of emptyAt) this.checked.set(key, at);
       this.checked.set(primary.key, until);
-      this.steersUntil = until + witnesses(roster) * visit;
+      this.steersUntil = until + quorum(roster) * visit;
     };
   }
 }

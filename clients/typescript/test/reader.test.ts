@@ -620,28 +620,35 @@ async function visitsOf(t: TestContext, limit: number, eachSecond: (call: Call, 
 
 test("statements keep a follower at its member, until its pass is about to expire", async (t) => {
   const visits = await visitsOf(t, 250, (call, age) => {
-    if (age === 0) [1, 2, 3].forEach((seat) => call.state(seat));
-    else if (age % 12 === 0) call.state(1 + ((age / 12) % 3));
+    if (age === 0) [1, 2, 3, 4, 5].forEach((seat) => call.state(seat));
+    else if (age % 12 === 0) call.state(1 + ((age / 12) % 5));
   });
-  assert.deepEqual(visits.map(([seat, second]) => [seat, Math.round(second / 10)]), [[0, 0], [4, 24]]);
+  assert.deepEqual(visits.map(([seat, second]) => [seat, Math.round(second / 10)]), [[0, 0], [6, 24]]);
 });
 
 const lies: Record<string, (call: Call, age: number) => void> = {
-  "old statements": (call, age) => [1, 2].forEach((seat) => call.state(seat, age * 1000)),
-  "statements of mail": (call) => [1, 2].forEach((seat) => call.state(seat, 0, { empty: false })),
-  "redated statements": (call, age) => [1, 2].forEach((seat) => call.state(seat, age * 1000, { time: performance.now() + 240_000 })),
+  "old statements": (call, age) => [1, 2, 3, 4].forEach((seat) => call.state(seat, age * 1000)),
+  "statements of mail": (call) => [1, 2, 3, 4].forEach((seat) => call.state(seat, 0, { empty: false })),
+  "redated statements": (call, age) => [1, 2, 3, 4].forEach((seat) => call.state(seat, age * 1000, { time: performance.now() + 240_000 })),
   "a member's own statements": (call) => call.state(0),
 };
 for (const [name, lie] of Object.entries(lies)) {
   test(`${name} prolong no visit`, async (t) => {
-    const visits = await visitsOf(t, 33, (call, age) => (age === 0 ? [1, 2].forEach((seat) => call.state(seat)) : lie(call, age)));
+    const visits = await visitsOf(t, 33, (call, age) => (age === 0 ? [1, 2, 3, 4].forEach((seat) => call.state(seat)) : lie(call, age)));
     assert.equal(visits.length, 2);
   });
 }
 
 test("two liars hide mail for two visits' time, though one makes statements", async (t) => {
   const visits = await visitsOf(t, 63, (call, age) => {
-    if (call.host === "member0") (age === 0 ? [1, 2] : [1]).forEach((seat) => call.state(seat));
+    if (call.host === "member0") (age === 0 ? [1, 2, 3, 4] : [1]).forEach((seat) => call.state(seat));
   });
-  assert.deepEqual(visits.map(([seat]) => seat), [0, 3]);
+  assert.deepEqual(visits.map(([seat]) => seat), [0, 5]);
+});
+
+test("a liar, its accomplice and two members that lack the mail hide it for four visits' time", async (t) => {
+  const visits = await visitsOf(t, 123, (call, age) => {
+    if (call.host === "member0") (age === 0 ? [1, 2, 3, 4] : [1, 2, 3]).forEach((seat) => call.state(seat));
+  });
+  assert.deepEqual(visits.map(([seat]) => seat), [0, 5]);
 });

@@ -11,9 +11,10 @@ import (
 
 // A follower checks its member against the others, by an audit or by a statement that its member passes on.
 //
-// Invariant: it audits unless k other members have been checked in the last k times latestAudit, for each k under the
-// number of witnesses. Each audit goes to a member that was checked longest ago. So each liar hides mail for one
-// latestAudit at most, whatever statements it makes or keeps back.
+// Invariant: it audits unless k other members have been checked in the last k times latestAudit, for each k under a
+// quorum. With the primary those are a quorum, which shares an honest member with the signers of any receipt. Each audit
+// goes to a member that was checked longest ago. So each member that lies or lacks the mail hides it for one latestAudit
+// at most, whatever statements it makes or keeps back.
 
 // statementsFor bounds how long a subscription's statements count, since clocks drift. Its pass expires sooner.
 const statementsFor = 10 * time.Minute
@@ -79,7 +80,7 @@ func (c *checks) spared(now time.Time, roster quorum.Roster) time.Duration {
 			ages = append(ages, now.Sub(m.at))
 		}
 	}
-	others := roster.Witnesses() - 1
+	others := roster.Quorum() - 1
 	if c.stated.IsZero() || len(ages) < others {
 		return 0
 	}

@@ -66,10 +66,10 @@ func (f *following) second() {
 func TestStatements(t *testing.T) {
 	t.Run("SpareAnIdleReaderEveryCall", func(t *testing.T) {
 		f := newFollowing(t)
-		f.allState(f.others[:9])
+		f.allState(f.others[:17])
 		for second := 1; second < 300; second++ {
 			if f.second(); second%12 == 0 {
-				f.show(f.statement(f.others[second/12%9], true))
+				f.show(f.statement(f.others[second/12%17], true))
 			}
 			if second == 200 {
 				f.trace = nil // it has all but stopped pinging
@@ -107,7 +107,7 @@ func TestStatements(t *testing.T) {
 		t.Run("PutOffNoAudit/"+name, func(t *testing.T) {
 			f := newFollowing(t)
 			first := f.statement(f.others[0], true)
-			f.allState(f.others[:9])
+			f.allState(f.others[:17])
 			for range 16 {
 				f.show(lie(f, first))
 				f.second()
@@ -117,18 +117,21 @@ func TestStatements(t *testing.T) {
 			}
 		})
 	}
-	// Seven more members lie. Some go on stating that there is no mail, and the rest are the nearest for an audit.
-	t.Run("LetEachLiarHideMailForOneAuditAtMost", func(t *testing.T) {
-		for stating := range 8 {
+	// Seven more members lie, and eight lack the mail. Some of them go on stating that there is none, and the rest are the
+	// nearest for an audit.
+	t.Run("LetEachMemberHideMailForOneAuditAtMost", func(t *testing.T) {
+		for _, stating := range []int{0, 1, 7, 8, 15} {
 			f := newFollowing(t)
-			liars := f.others[:7]
-			f.allState(slices.Concat(liars[:stating], f.others[15+stating:]))
-			for range 8 * 16 {
-				f.allState(liars[:stating])
+			hiders := f.others[:15]
+			f.allState(slices.Concat(hiders[:stating], f.others[max(7+stating, 15):]))
+			for second := range 16 * 16 {
+				if second%8 == 0 {
+					f.allState(hiders[:stating])
+				}
 				f.second()
 			}
-			if !slices.ContainsFunc(f.audited, func(key quorum.PublicKey) bool { return !slices.Contains(liars, key) }) {
-				t.Errorf("with %d that state, it has audited only %d liars", stating, len(f.audited))
+			if !slices.ContainsFunc(f.audited, func(key quorum.PublicKey) bool { return !slices.Contains(hiders, key) }) {
+				t.Errorf("with %d that state, it has audited only %d that hide the mail", stating, len(f.audited))
 			}
 		}
 	})

@@ -109,7 +109,7 @@ func (s *Statements) fillPanel() {
 	roster := s.Atlas.Own().Roster
 	s.panel = slices.DeleteFunc(s.panel, func(member quorum.PublicKey) bool { return !s.IsPeer(member) })
 	next := roster.Seat(s.Env.Self.Key) + 1
-	for i := 0; i < len(roster) && len(s.panel) < roster.Witnesses(); i++ {
+	for i := 0; i < len(roster) && len(s.panel) < roster.Quorum(); i++ {
 		if member := roster[(next+i)%len(roster)]; s.IsPeer(member) && !slices.Contains(s.panel, member) {
 			s.panel = append(s.panel, member)
 		}

@@ -78,16 +78,16 @@ func (p *panel) heard(id call.ID) (members []quorum.PublicKey, empty int) {
 }
 
 func TestStatements(t *testing.T) {
-	t.Run("ComeFromWitnessesAndThenInTurns", func(t *testing.T) {
+	t.Run("ComeFromAQuorumAndThenInTurns", func(t *testing.T) {
 		p := newPanel(t)
 		p.run(2)
 		opening, empty := p.heard(1)
-		if len(opening) != 3 || empty != 3 {
+		if len(opening) != 5 || empty != 5 {
 			t.Fatalf("%d members have stated at first, %d that there is no mail", len(opening), empty)
 		}
 		p.asks = 0
-		p.run(36)
-		if turns, _ := p.heard(1); !slices.Equal(turns, opening) || p.asks != 3 {
+		p.run(60)
+		if turns, _ := p.heard(1); !slices.Equal(turns, opening) || p.asks != 5 {
 			t.Errorf("%d questions for two readers have brought %d statements", p.asks, len(turns))
 		}
 	})
@@ -108,7 +108,7 @@ func TestStatements(t *testing.T) {
 		}
 		p.run(2)
 		bobs, empty := p.heard(0)
-		if _, carols := p.heard(1); len(bobs) != 3 || empty != 0 || carols != 3 {
+		if _, carols := p.heard(1); len(bobs) != 5 || empty != 0 || carols != 5 {
 			t.Errorf("of %d statements, %d hide Bob's mail, and %d say that Carol has none", len(bobs), empty, carols)
 		}
 		for _, m := range p.members[1:] {
