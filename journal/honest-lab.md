@@ -180,3 +180,6 @@ Delays of first packets were left out, since handshakes were 1% of the real wait
 
 The report now tells questions apart. In the storm, 98% of the wide ones wanted a census and not a key, and seven in ten were third attempts. Two thirds of the takeovers in the cut came from a nonce that had no answer.
 With [the changes to turns](busy-turns.md) and the thriftier batches the same script gave 1.47, 1.25 and 1.12 cores. Each of these is one unjudged run, and the last had 2% stale nodes too.
+
+**Scaled to 256 machines, the script still storms,** at 4119a535. The mail in flight was 10,600 at the heal, and then 9,800, 12,600 and 16,600, with 1.6 cores busy. [The report](healing-storm-256-report.txt) has the questions.
+Confirmations of a census trebled, and members took over ever more mail that was only slow. About the same nodes passed on 260 real machines, which had 1.13 cores busy late in the cut, against 1.26 here. So the loop is damped, and not gone.

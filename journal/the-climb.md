@@ -160,6 +160,8 @@ This is from [the forecast](forecast.md), fitted to the passes on 25 and 100 mac
 |---|---|---|---|---|
 | 260, measured | 5.2, 29, 166, 34.5 | 802, 1,170 | 0.84, 0.95, 1.39 | 62, 86 |
 | 500 | 5.8, 29, 168, 35.2 | 802, 1,172 | 0.85, 1.00, 1.49 | 66, 90 |
+| 900 | 6.3, 29, 170, 35.7 | 802, 1,174 | 0.86, 1.01, 1.54 | 68, 94 |
 | 1,000 | 6.5, 29, 170, 35.8 | 802, 1,174 | 0.86, 1.01, 1.56 | 69, 95 |
 
-After the loss it has 2.5 new keys a second on 500 machines, and 4.9 on 1,000. It leaves out the hot recipient, who gets 37 messages a second on 1,000 machines, and the delay of first packets.
+After the loss it has 2.5 new keys a second on 500 machines, 3.9 on 900, and 4.9 on 1,000. It leaves out the hot recipient, who gets 37 messages a second on 1,000 machines, and the delay of first packets.
+It cannot predict a pass. [The simulator still storms](honest-lab.md#the-storm-of-260-machines) on machines that are an eighth busier than those 260, and the healing on 900 should be a ninth dearer.
