@@ -114,6 +114,28 @@ A second model, which wrote none of these, read and attacked them at 5d8dbc8e, o
 
 Of the 17 scripts that showed the losses, defaults and hangs found at 252d2197, 16 pass unchanged. `answers_grow` passes once its recipient has `--confirm-all`, which keeps its demand.
 
+## Revoking a device
+
+From the manual, at 4119a535, on seven real nodes and loopback. Each figure is one run of a command.
+
+| Step | Time |
+|---|---|
+| `--grant`, `--join`, `--remove` | 72, 32 and 55 ms |
+| A line, 1,000 lines and 20 MB to a device | 55 ms, 375 ms and 6.8 s. That file took 2.3 s from a device to an ordinary identity. |
+| A device reads all those | 1.5 s |
+| `--unlock` of 4,601 messages | 0.6 s |
+| A drain that meets locked mail | 15 s, and exit code 6 |
+| A device's gateway sends a line | 35 ms |
+
+**Held.** A copy of the removed device could not read, send, discard, make rules or list itself, by the commands or the gateway. The commands were refused too while 1,224 letters flowed, two nodes returned with disks from before the removal, a third was killed, and the key changed twice. A reading that was open got no later letter.
+The remaining device and a later one got all that mail, and the later one's order was checked. Old receipts verified. Six senders were killed in mid-stream and left four streams locked. After `--unlock` both devices had each stream whole and in order. Mail that came while no device was listed reached the next.
+
+**Found.** [TH1](bugs/TH1.md) loses dead jobs. [TH2](bugs/TH2.md) stops a released reader. A released sender exits with 8, though its letter is recorded, and that letter stays locked after its upgrade until `--unlock`. `mailbox` and `dead` told a removed device to "run it again", which is mended.
+
+**Not tried.** Hostile members, several sections, splits and merges, and a thief that signs its own calls. The libraries were tried only by their own tests.
+
+**Verdict.** Keep it, for mail. A work queue on such a device is not safe from its loss until TH1 is fixed.
+
 ## Leads that were not followed
 
 - In `sim --jobs --seed 2122` at f80a88cd, a reader that follows its mailbox had four of five answers, and waited for about a minute on two nodes that had lost power. Real connections are pinged, which the simulator leaves out.

@@ -14,12 +14,14 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 const deadHelp = `List the jobs that an identity's workers have given up, oldest first. The list is
 kept in the network, so this works on any machine that has the identity, and while
 "lanternet work" or a gateway runs. A dead job is never confirmed.
+A device with a key of its own has a list of its own, which only that key shows.
 
 A job that is retried goes to the end of its group, with its ID and new attempts.`
 
@@ -88,6 +90,8 @@ func (d *deadRun) run(ctx context.Context, name string, ids []quorum.Hash) (err 
 	switch err := d.act(ctx, client.DeadListOf(c), ids); {
 	case errors.Is(err, client.ErrNotDead):
 		return fail(exitUsage, err, "`%s` lists them", d.commandLine("dead", name))
+	case errors.Is(err, mail.ErrRemoved):
+		return fail(exitRefused, mail.ErrRemoved, "save each job with --content, and send it from a listed device")
 	case errors.Is(err, client.ErrIncomplete):
 		return fail(exitUnreachable, err, "run it again later")
 	case err != nil:

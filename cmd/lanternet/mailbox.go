@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
+	"github.com/lanternet/lanternet/mail"
 )
 
 const mailboxHelp = `Show whose mail is waiting for an identity, and deal with it without downloading
@@ -75,7 +76,10 @@ func (m *mailboxRun) run(ctx context.Context, name string) (err error) {
 	if err := m.connect(ctx, c); err != nil {
 		return err
 	}
-	if err := m.change(ctx, c, named); err != nil {
+	switch err := m.change(ctx, c, named); {
+	case errors.Is(err, mail.ErrRemoved):
+		return fail(exitRefused, mail.ErrRemoved, removedHint)
+	case err != nil:
 		return fail(exitFailure, err, "run it again")
 	}
 	box, err := c.Mailbox(ctx)

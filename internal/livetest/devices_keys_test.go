@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -82,6 +83,24 @@ func aDeviceIsRevoked(l *live) {
 	l.lanternet(0, "", "mailbox", "desk", "--block", "me")
 	l.lanternet(0, "", "mailbox", "desk", "--reset", "me")
 	l.listed("desk", "no mail is waiting\n")
+}
+
+func aRemovedDeviceKeepsItsDeadJobs(l *live) {
+	l.name("me", "00")
+	l.name("firm", "11")
+	l.grant("firm", "worker")
+	l.lanternet(0, "", "send", "firm", "a bad job")
+	l.lanternet(0, "", "work", "worker", "--drain", "--", "sh", "-c", "exit 65")
+	_, warning := l.lanternet(0, "", "devices", "firm", "--remove", l.devices("firm")[0].Key.String())
+	l.contains(warning, "dead jobs")
+	l.lanternet(4, "", "dead", "worker", "--retry-all")
+	l.lanternet(4, "", "mailbox", "worker", "--block", "me")
+
+	firms, _ := l.lanternet(0, "", "dead", "firm")
+	thiefs, _ := l.lanternet(0, "", "dead", "worker")
+	kept, shown := strings.Contains(firms, "a bad job"), strings.Contains(thiefs, "a bad job")
+	knownbug.Expect(l.T, "TH1", "identity: false; the removed device: true",
+		knownbug.If(!kept || shown, "the job is shown to the identity: %v; the removed device: %v", kept, shown))
 }
 
 // awaitNoMail allows for the round that follows the last device's acknowledgement.

@@ -68,6 +68,7 @@ func TestLive(t *testing.T) {
 			"several devices":           severalDevices,
 			"a revoked device":          aDeviceIsRevoked,
 			"a revoked gateway":         aGatewayIsRevoked,
+			"a revoked worker":          aRemovedDeviceKeepsItsDeadJobs,
 			"locked mail":               lockedMailWaitsForItsKey,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,
