@@ -130,7 +130,7 @@ From the manual, at 4119a535, on seven real nodes and loopback. Each figure is o
 **Held.** A copy of the removed device could not read, send, discard, make rules or list itself, by the commands or the gateway. The commands were refused too while 1,224 letters flowed, two nodes returned with disks from before the removal, a third was killed, and the key changed twice. A reading that was open got no later letter.
 The remaining device and a later one got all that mail, and the later one's order was checked. Old receipts verified. Six senders were killed in mid-stream and left four streams locked. After `--unlock` both devices had each stream whole and in order. Mail that came while no device was listed reached the next.
 
-**Found.** [TH1](bugs/TH1.md) loses dead jobs. [TH2](bugs/TH2.md) stops a released reader. A released sender exits with 8, though its letter is recorded, and that letter stays locked after its upgrade until `--unlock`. `mailbox` and `dead` told a removed device to "run it again", which is mended.
+**Found.** [TH1](bugs/TH1.md) loses dead jobs. [TH2](bugs/TH2.md) stops a released reader. A released sender exits with 8, though its letter is recorded, and that letter stays locked after its upgrade until `--unlock`. A new device's first drain exits with 1 for mail that went before its grant. `mailbox` and `dead` told a removed device to "run it again", which is mended.
 
 **Not tried.** Hostile members, several sections, splits and merges, and a thief that signs its own calls. The libraries were tried only by their own tests.
 
