@@ -36,7 +36,7 @@ A member whose clock is stepped during a subscription can have one statement pas
 Our first rule took any recent statement for an audit. Two liars then cover for each other for good. The second counted distinct members, but still audited the nearest first: liars use their statements, and then their audits, which doubles the bound. [The model](../model/README.md#statements) has both as planted flaws.
 
 The panel was at first only witnesses. An independent check broke that: a liar that leads keeps a message from eight honest members, and passes on their statements until they have repaired. The reader now needs a quorum, which shares an honest member with the signers of any receipt. So each member that lies or lacks the mail hides it for 16 s at most, as with audits.
-The worst case is thus the same, but easier to reach. Against audits the liar had to guess which members are nearest to the reader, and here it chooses their order. So the 24 to 48 s that the check measured can still occur. The figures below are from the smaller panel, whose opening was half as large.
+The worst case is thus the same, but easier to reach. Against audits the liar had to guess which members are nearest to the reader, and here it chooses their order. So the 24 to 48 s that the check measured can still occur. The second row below is from the smaller panel, whose opening was half as large.
 
 ## What it gains
 
@@ -46,6 +46,7 @@ The worst case is thus the same, but easier to reach. Against audits the liar ha
 |---|---|---|---|---|---|---|---|---|
 | Audits | 7701 | 1.90 | 52.7 | 0.71 | 1,260 | 1,010 | 818 | 2,699 |
 | Statements | 7701 | 1.31 | 36.4 | 0.50 | 490 | 470 | 664 | 1,332 |
+| A quorum's, with longer batches, on a busier host | 7702 | 1.36 | 39.9 | 0.58 | 610 | 340 | 770 | 1,905 |
 
 Half of the remaining calls are checks of the key, since a section hands over about once a minute here. The slowest 1% mostly wait for handovers.
 In the simulator's `steady`, a message takes 51 frames and 3.07 calls, where it took 54.4 and 3.97.
