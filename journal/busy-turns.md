@@ -27,6 +27,9 @@ Against a random third of 25, over 13 hops, a small program gave these shares of
 | 6 | 99.9% | 98.9% | |
 | 3 | 73% | 73% | 57% |
 
+**No cheaper pattern is certain.** If eight of eleven may lie, a single honest node may be all that has the packet, and it must reach one of any three. Nor can an asker tell a thinned question that liars have dropped from one whose destination is dark or slow, so an immediate repeat in full would bring the storm back.
+So only the repeat goes in full, through relays that are under 70% busy: a holder's widest question in its next turn, and a fetch's second. Such mail is then sure to arrive a lap later.
+
 A busy asker also sends only twice its number of copies, which that program leaves out. A hostile relay can do no more than before, which is to drop the packet.
 
 ## Results

@@ -21,6 +21,9 @@ func (g *Gauge) Strained(now time.Time) bool {
 	return false
 }
 
+// MostCopies are passed on by a machine that is strained, but not crowded.
+const MostCopies = 3
+
 // Copies returns to how many nodes of the next section a relay passes a wide packet. With a third of each section
 // silent, the widest still crosses 13 hops in 999 tries of 1,000 with three copies, and in 98 of 100 with two.
 func (g *Gauge) Copies(now time.Time) int {
@@ -28,7 +31,7 @@ func (g *Gauge) Copies(now time.Time) int {
 	case now.Sub(g.machine.at) >= staleAfter, u < strained:
 		return math.MaxInt
 	case u < crowded:
-		return 3
+		return MostCopies
 	case u < saturated:
 		return 2
 	}

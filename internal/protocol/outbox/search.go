@@ -131,6 +131,9 @@ func (dp *dispatcher) search(d *pendingDelivery, effort trust.Effort) {
 		}
 		s.persisted = now
 	case trust.Guarded, trust.Widest:
+		if effort == trust.Widest && !s.widened.IsZero() && d.kept {
+			effort = trust.Repeated // Busy relays may have passed the last one only to liars.
+		}
 		s.widened = now
 	}
 	s.asked = now

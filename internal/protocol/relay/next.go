@@ -11,6 +11,7 @@ import (
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/atlas"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
@@ -29,6 +30,8 @@ const (
 	FirstWide    = 1
 	FirstGuarded = 2
 	FirstWidest  = 3
+	// SecondWidest repeats that. Only a crowded relay thins it, so it is still sure to pass a hostile third.
+	SecondWidest = FirstWidest + len(widths) - 1
 )
 
 // Hops whose round trips lie in the same step are equally near.
@@ -66,7 +69,8 @@ func (r *Relay) next(packet *peer.Packet) (nodes []chain.Node, helper bool) {
 // spare. Otherwise it is the few that follow its own rank, so a hop costs a multiple of the width and not its square.
 func (r *Relay) thin(drawn []chain.Node, packet *peer.Packet) []chain.Node {
 	copies := r.env.Gauge.Copies(r.env.Now)
-	if copies >= len(drawn) {
+	repeated := packet.Attempt >= SecondWidest && width(packet.Attempt) == width(SecondWidest)
+	if copies >= len(drawn) || repeated && copies == load.MostCopies {
 		return drawn
 	}
 	if packet.Hops == 0 { // it has no fellows that send the rest

@@ -32,6 +32,17 @@ func TestBusyRelaysPassOnFewCopiesWhichStillReachAllTheDrawn(t *testing.T) {
 	}
 }
 
+func TestARepeatOfTheWidestIsThinnedOnlyOnACrowdedMachine(t *testing.T) {
+	nodes := newBench(t).nodes
+	for busy, want := range map[load.Utilization]int{50: 11, 75: 4} {
+		b := benchAt(t, nodes, 0)
+		b.Gauge.Utilized(b.Now, busy, 0)
+		if _, to := b.ask(far, relay.SecondWidest, ignore); len(to) != want {
+			t.Errorf("at %d%% it went to %d nodes", busy, len(to))
+		}
+	}
+}
+
 func TestAnswersPayForWidePacketsOnlyWhileThereIsCPUToSpare(t *testing.T) {
 	const questions = 100
 	nodes := newBench(t).nodes

@@ -21,11 +21,12 @@ type Effort uint8
 
 // The efforts, cheapest first. One that asks once more is the attempt as which that question is routed.
 const (
-	Narrow     Effort = 0                  // it ends
-	Wide       Effort = relay.FirstWide    // it asks once more, round the leaders
-	Guarded    Effort = relay.FirstGuarded // it asks once more, as narrowly as answers are signed
-	Widest     Effort = relay.FirstWidest  // it asks once more, by over a third of each section
-	Persistent Effort = Widest + 1         // it goes through all the widths twice
+	Narrow     Effort = 0                          // it ends
+	Wide       Effort = relay.FirstWide            // it asks once more, round the leaders
+	Guarded    Effort = relay.FirstGuarded         // it asks once more, as narrowly as answers are signed
+	Widest     Effort = relay.FirstWidest          // it asks once more, by over a third of each section
+	Repeated   Effort = Effort(relay.SecondWidest) // likewise, after a question of that width has had no answer
+	Persistent Effort = Widest + 1                 // it goes through all the widths twice
 )
 
 // location is one search for members.
