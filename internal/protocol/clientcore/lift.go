@@ -128,6 +128,8 @@ func (l *lift) askNext(number uint64, then func(*verified)) {
 		ask(m, l.question, to, request, leastWait, func(answer call.Delivered, err error) {
 			if err == nil {
 				l.takeAnswer(to, &request, answer, then)
+			} else if errors.Is(err, mail.ErrElsewhere) {
+				m.section.fault(to, err) // Nothing else may tell the client that its section has split.
 			}
 		})
 	})
