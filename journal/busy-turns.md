@@ -51,3 +51,7 @@ The stand-in on 110 simulated machines with steady churn, and a cut from 2 s to 
 | p99 of the mail that was sent then (s) | 19.2; 14.5 | 14.4; 11.3 |
 
 Those runs had 45% and 60% where 40% now stands. Leaving out the relayed offer, with the leader that ignores more, then took the last p99 from 11.3 s to 8.3 s, and the next 10 s from 5.6 s to 2.5 s. The other changes were not measured singly.
+
+The stand-in then passed on 260 machines, with these changes, thriftier batches and fewer questions for keys, but without the full repeat. Standbys took up 390 outboxes a second in the second half of the cut, and 815 in the 10 s after the healing, against 2,023 and 2,465. The next 10 s were calm.
+
+**What is left.** An excuse cannot outlast the healing by more than its 5*T*, which P4's sum has no room to lengthen. Whatever the leader has not delivered by then is offered by each member in turn.
