@@ -20,12 +20,17 @@ import (
 // retriesAtOnce is how many jobs are sent before they are taken off the list. A crash repeats at most so many.
 const retriesAtOnce = 256
 
-// ErrNotDead refuses the ID of a job that the dead list lacks. Nothing has been changed.
-var ErrNotDead = errors.New("the dead list has no such job")
+var (
+	// ErrNotDead refuses the ID of a job that the dead list lacks. Nothing has been changed.
+	ErrNotDead = errors.New("the dead list has no such job")
+	// ErrNoDeadList refuses a burial, a number of attempts and each call of a DeadList, for a client with Config.Grant.
+	ErrNoDeadList = errors.New("a device with its own key has no dead list, which would be lost with that key: " +
+		"a failed job stays in the mailbox, so have the worker store a bad one and finish it, or use the identity's own key")
+)
 
 // DeadList has the jobs that an identity's work queues have given up. It is kept in the network, in a mailbox of its
 // own. So any client with the identity's key can use it, beside a queue that runs, and it outlasts all their state.
-// Each call but Empty downloads the list.
+// Each call but Empty downloads the list. A device with its own key gets ErrNoDeadList.
 type DeadList struct{ c *Client }
 
 // DeadListOf returns the dead list of a client's identity. The client sends for Retry and Remove.
@@ -73,6 +78,9 @@ func (l *Letter) standForOrigin(c *Client) (err error) {
 // openReader returns a client of the list's own identity, which may belong to another section.
 func (d DeadList) openReader() (*Client, error) {
 	own := &d.c.config
+	if !own.Grant.IsZero() {
+		return nil, ErrNoDeadList
+	}
 	host := own
 	for host.Beside != nil {
 		host = &host.Beside.config

@@ -41,5 +41,11 @@ func (c *Client) PingNamed(ctx context.Context, url string) error {
 	return err
 }
 
+// DropDeadList makes a new queue that of a device with its own key.
+func (q *WorkQueue) DropDeadList() {
+	q.config.Attempts = clientcore.Deathless
+	q.policy, _ = clientcore.NewWorkQueue[*entry](q.config.Workers, q.config.Attempts, nil) // only records can fail
+}
+
 // SetRoom replaces the bound on a queue's memory. Call it before Run.
 func (q *WorkQueue) SetRoom(jobs int64) { q.room = jobs * (clientcore.JobOverhead + 2) }

@@ -72,6 +72,7 @@ func (j *Job) Finish() error {
 
 // GiveBack has the job lent again after a delay, which may be Backoff. The rest of its group waits.
 // After its last attempt the job dies instead, and the DeadList shows the reason, which may be nil.
+// On a device with its own key it is stuck instead: see ErrStuck.
 func (j *Job) GiveBack(delay time.Duration, reason error) error {
 	if delay != Backoff && (delay < 0 || delay > MaxDelay) {
 		return fmt.Errorf("a job's delay is 0 to %v, and not %v", MaxDelay, delay)
@@ -83,16 +84,29 @@ func (j *Job) fail(f clientcore.Failure, reason error) error {
 	if reason != nil {
 		f.Reason = reason.Error()
 	}
-	return j.settle(func(now time.Time) { j.q.policy.GiveBack(now, j.queued, f) })
+	var stuck bool
+	err := j.settle(func(now time.Time) {
+		j.q.policy.GiveBack(now, j.queued, f)
+		stuck = j.queued.IsStuck() && !f.Unattempted
+	})
+	if stuck {
+		j.q.c.config.Log.Warn("a job is stuck, as a device with its own key has no dead list: it stays in the mailbox, and its group waits",
+			"id", j.ID(), "from", j.From, "attempts", j.Attempt, "again_in", max(f.Delay, clientcore.LastBackoff), "reason", f.Reason)
+	}
+	return err
 }
 
 // Bury has the job die at once, and waits until the DeadList has it. If ctx ends first, the job still goes there.
+// On a device with its own key it gives the job back as stuck, and returns ErrNoDeadList.
 func (j *Job) Bury(ctx context.Context, reason error) error {
 	if j.queued.Provisional {
 		return ErrCannotDie
 	}
 	if err := j.fail(clientcore.Failure{Fatal: true}, reason); err != nil {
 		return err
+	}
+	if !j.q.hasDeadList() {
+		return ErrNoDeadList
 	}
 	select {
 	case <-j.queued.Letter.buried: // which was set under the lock that fail has taken, and never changes

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -26,6 +27,9 @@ const (
 var (
 	// ErrQueueStopped is returned by Take once Run has returned.
 	ErrQueueStopped = errors.New("the work queue has stopped")
+	// ErrStuck ends a drain that has only stuck jobs left, and those behind them. On a device with its own key no job
+	// dies. After 10 attempts or Bury it stays in the mailbox, holds up its group, and is lent again every 30 s.
+	ErrStuck = errors.New("some jobs keep failing, and stay in the mailbox, since a device with its own key has no dead list")
 
 	errSecondQueue = errors.New("a client has only one work queue")
 )
@@ -35,6 +39,7 @@ type WorkConfig struct {
 	// Workers is how many jobs may be out at once. Zero means 1.
 	Workers int
 	// Attempts is how often any job is lent before it dies. Zero means 10 for a job with a group, and no limit for others.
+	// A device with its own key cannot set it.
 	Attempts int
 	// Ended is told once of each letter that has left the queue. It must not call the queue.
 	Ended func(letter *Letter, died bool)
@@ -79,6 +84,12 @@ func NewWorkQueue(c *Client, config WorkConfig) (*WorkQueue, error) {
 	if config.Workers < 0 || config.Attempts < 0 {
 		return nil, errors.New("a work queue's workers and attempts cannot be negative")
 	}
+	if !c.config.Grant.IsZero() {
+		if config.Attempts != 0 {
+			return nil, fmt.Errorf("attempts cannot be set: %w", ErrNoDeadList)
+		}
+		config.Attempts = clientcore.Deathless
+	}
 	saved, err := c.store.load(stateBucket)
 	if err != nil {
 		return nil, err
@@ -93,6 +104,8 @@ func NewWorkQueue(c *Client, config WorkConfig) (*WorkQueue, error) {
 	}
 	return q, nil
 }
+
+func (q *WorkQueue) hasDeadList() bool { return q.config.Attempts != clientcore.Deathless }
 
 // Work is Run with a function for workers, which it calls for up to WorkConfig.Workers jobs at once. A result of nil
 // finishes the job, and an error gives it back with Backoff, unless do has ended the job itself.
@@ -112,7 +125,7 @@ func (q *WorkQueue) Work(ctx context.Context, letters iter.Seq2[Letter, error], 
 }
 
 // Run makes jobs of the letters of the client's Receive or Drain, to which it must be given the same ctx. It returns
-// when that fails, or when a drain is complete and all its jobs have ended. A queue runs only once.
+// when that fails, or when a drain is complete and all its jobs have ended, or with ErrStuck. A queue runs only once.
 // A letter that is filtered out of letters is acknowledged with its sender's later ones.
 func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (err error) {
 	if q.life.Err() != nil {
@@ -135,11 +148,11 @@ func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (
 			return err
 		}
 		q.add(&letter, deaths)
-		if err := q.awaitHeld(ctx, q.room); err != nil {
+		if err := q.awaitHeld(ctx, q.room, letter.drained); err != nil {
 			return err
 		}
 	}
-	return q.awaitHeld(ctx, 1)
+	return q.awaitHeld(ctx, 1, true)
 }
 
 // readDeaths keeps a dead job from being lent again, if the queue's state was lost before the job was acknowledged.
@@ -165,18 +178,24 @@ func (q *WorkQueue) add(letter *Letter, deaths func() map[quorum.Hash]int) {
 		From: quorum.PublicKey(letter.From), Group: letter.Group, Size: letter.Content().Size(),
 		Provisional: letter.Incomplete || letter.Proof != BySection,
 	}
-	isDead := q.policy.IsLimited(j) && deaths()[letter.ID()] > letter.Origin.Deaths
+	isDead := q.hasDeadList() && q.policy.IsLimited(j) && deaths()[letter.ID()] > letter.Origin.Deaths
 	q.turn(func(now time.Time) { q.policy.Add(now, j, isDead) })
 }
 
-// awaitHeld returns once the jobs that have not ended take less than some bytes.
-func (q *WorkQueue) awaitHeld(ctx context.Context, limit int64) error {
+// awaitHeld returns once the jobs that have not ended take less than some bytes. A drain does not wait for stuck ones.
+func (q *WorkQueue) awaitHeld(ctx context.Context, limit int64, draining bool) error {
 	for {
 		q.mu.Lock()
-		held, changed := q.policy.Held(), q.changed
+		if draining {
+			q.policy.Drain()
+		}
+		held, stuck, changed := q.policy.Held(), q.policy.Stuck(), q.changed
 		q.mu.Unlock()
 		if held < limit {
 			return nil
+		}
+		if stuck > 0 {
+			return fmt.Errorf("%w (stuck: %d)", ErrStuck, stuck)
 		}
 		if err := q.c.await(ctx, changed); err != nil {
 			return err

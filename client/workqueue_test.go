@@ -270,6 +270,27 @@ func TestAStrangerCanForgeNoDeadOrRetriedJob(t *testing.T) {
 	})
 }
 
+func TestOnlyADrainEndsWhenStuckJobsTakeAllTheRoom(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.postJobs("a1", "a2", "a3", "b1")
+		for _, drains := range []bool{true, false} {
+			c, ctx := w.open(client.Config{Secret: bob(), Reader: client.Sole}), w.within(100*time.Second)
+			k, letters, attempts := w.newCrew(c, client.WorkConfig{}), c.Receive(ctx), 0
+			if drains {
+				letters = c.Drain(ctx)
+			}
+			k.DropDeadList()
+			k.SetRoom(2)
+			err := k.Work(ctx, letters, func(job *client.Job) error { attempts++; return job.Bury(ctx, nil) })
+			if errors.Is(err, client.ErrStuck) != drains || attempts != map[bool]int{true: 1, false: 4}[drains] {
+				w.Errorf("after %d attempts, with a drain %v, the queue ends with %v", attempts, drains, err)
+			}
+			w.must(c.Close())
+			w.holds(4)
+		}
+	})
+}
+
 // Refused letters take all the room. Another reader then takes three of alice's four.
 func TestLettersThatWereDiscardedMakeRoomForOthers(t *testing.T) {
 	inWorld(t, func(w *world) {

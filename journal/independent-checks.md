@@ -134,7 +134,7 @@ The remaining device and a later one got all that mail, and the later one's orde
 
 **Not tried.** Hostile members, several sections, splits and merges, and a thief that signs its own calls. The libraries were tried only by their own tests.
 
-**Verdict.** Keep it, for mail. A work queue on such a device is not safe from its loss until TH1 is fixed.
+**Verdict.** Keep it, for mail. A work queue on such a device was not safe from its loss. TH1 has since been fixed, and this check not repeated.
 
 ## Leads that were not followed
 

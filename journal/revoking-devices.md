@@ -24,7 +24,7 @@ And what is not:
 - A member that lacks the list still tells the device who has written, and how much. Only mail waits for a round.
 - A rescue or a restore of most of a section can lose the list. The next list removes all that it lacks, since its number is the time.
 - A sender that never fetches its receipt leaves a locked letter. That holds up its later mail, and makes drains incomplete, until the identity's key unlocks it or a device discards it. Any stranger can do this.
-- A device's dead list hangs on its own key, before and after a removal ([TH1](bugs/TH1.md)).
+- A device has no dead list, so a job that keeps failing holds up its group ([TH1](bugs/TH1.md)).
 - A confirmation needs no quorum. A removed device cannot send one, but one that it hands over in another way verifies.
 - An unlock by the identity's key gives the listed devices X25519 of that key with any point that a sender chooses. So derive no secret from that exchange.
 - Each device is a sender of its own for ranks, so two devices' mail has no order.

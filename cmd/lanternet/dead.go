@@ -14,14 +14,13 @@ import (
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
-	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
 const deadHelp = `List the jobs that an identity's workers have given up, oldest first. The list is
 kept in the network, so this works on any machine that has the identity, and while
 "lanternet work" or a gateway runs. A dead job is never confirmed.
-A device with a key of its own has a list of its own, which only that key shows.
+A device with a key of its own has no dead list: see "lanternet work".
 
 A job that is retried goes to the end of its group, with its ID and new attempts.`
 
@@ -74,8 +73,20 @@ func deadCommand(a *app) *cobra.Command {
 	return cmd
 }
 
+// needsDeadList refuses a device with its own key, before any node is asked.
+func (h *home) needsDeadList(name, hint string) error {
+	grant, err := h.grant(name)
+	if err == nil && !grant.IsZero() {
+		return fail(exitUsage, client.ErrNoDeadList, "%s", hint)
+	}
+	return err
+}
+
 func (d *deadRun) run(ctx context.Context, name string, ids []quorum.Hash) (err error) {
 	if err := d.mustExist(name); err != nil { // a new identity has had no jobs
+		return err
+	}
+	if err := d.needsDeadList(name, "run `lanternet dead` where the identity's key is"); err != nil {
 		return err
 	}
 	c, err := d.open(ctx, name, "dead", client.Config{FilesOnDisk: true})
@@ -90,8 +101,6 @@ func (d *deadRun) run(ctx context.Context, name string, ids []quorum.Hash) (err 
 	switch err := d.act(ctx, client.DeadListOf(c), ids); {
 	case errors.Is(err, client.ErrNotDead):
 		return fail(exitUsage, err, "`%s` lists them", d.commandLine("dead", name))
-	case errors.Is(err, mail.ErrRemoved):
-		return fail(exitRefused, mail.ErrRemoved, "save each job with --content, and send it from a listed device")
 	case errors.Is(err, client.ErrIncomplete):
 		return fail(exitUnreachable, err, "run it again later")
 	case err != nil:

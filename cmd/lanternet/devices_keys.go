@@ -99,14 +99,11 @@ func (d *devicesRun) changeKeys(ctx context.Context, c *client.Client, result *d
 	return err
 }
 
-// warnOfSharedKeys says which of the listed and the removed devices no list can shut out, and from what.
+// warnOfSharedKeys says which of the listed and the removed devices no list can shut out.
 func (d *devicesRun) warnOfSharedKeys(before, after []mail.ListedDevice) {
 	for _, device := range before {
 		if !device.OwnKey && !device.Key.IsPlace() && slices.Contains(d.remove, device.Key) {
 			d.progress("%v had the identity's own key, and is not shut out: no more mail is kept for it", device.Key)
-		}
-		if device.OwnKey && slices.Contains(d.remove, device.Key) {
-			d.progress("if %v has run a work queue, only its own key can read or drop its dead jobs, and still can", device.Key)
 		}
 	}
 	for _, device := range after {

@@ -156,6 +156,9 @@ func (g *gatewayRun) run(cmd *cobra.Command, name string) (err error) {
 	ctx, stop := interruptible(cmd)
 	defer stop()
 	defer g.outlastStderr(ctx)()
+	if err := g.checkAttempts(name, g.attempts); err != nil {
+		return err
+	}
 	config, err := g.config(name)
 	if err != nil {
 		return err

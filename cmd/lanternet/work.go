@@ -32,6 +32,10 @@ tried again, and the rest of its group waits. A job can run again after a crash.
 If this program is killed, the next one waits for the commands that it has left
 running, except on Windows. A command that cannot be started costs no attempt.
 
+A device with a key of its own has no dead list, and refuses --attempts. There a job
+that would die, or has failed 10 times, is stuck: it stays in the mailbox, holds up
+its group, and is tried every 30s. --drain exits with 1 once no other job can run.
+
 The command's environment has LANTERNET_JOB_ID, _FROM, _FROM_NAME, _GROUP, _ATTEMPT,
 _NAME and _TYPE. Anyone can send to an identity, so have it check the sender.
 
@@ -43,6 +47,9 @@ const exitBadJob = 65
 
 // signalTime is how long a command that a signal has ended is not blamed for that.
 const signalTime = 200 * time.Millisecond
+
+const stuckHint = "run it again with a command that finishes them; `lanternet recv` also takes them, lapsed ones too, " +
+	"and `lanternet mailbox --discard SENDER` drops all that a sender has sent"
 
 var errLapsed = errors.New("its deadline has passed")
 
@@ -61,6 +68,13 @@ type workRun struct {
 func attemptsFlag(cmd *cobra.Command, attempts *int) {
 	cmd.Flags().IntVar(attempts, "attempts", 0,
 		"`number` of attempts after which a message goes to the dead list (default: 10 with a group, or else no limit)")
+}
+
+func (h *home) checkAttempts(name string, attempts int) error {
+	if attempts == 0 {
+		return nil
+	}
+	return h.needsDeadList(name, "leave --attempts out")
 }
 
 func workCommand(a *app) *cobra.Command {
@@ -89,13 +103,14 @@ func workCommand(a *app) *cobra.Command {
 		if w.json {
 			w.out = w.stderr
 		}
-		if err := w.check(); err != nil {
+		name := append(args[:names:names], ownName)[0]
+		if err := cmp.Or(w.check(), w.checkAttempts(name, w.config.Attempts)); err != nil {
 			return err
 		}
 		if !cmd.Flags().Changed("delay") {
 			w.delay = client.Backoff
 		}
-		return w.run(cmd, append(args[:names:names], ownName)[0], w.workOn)
+		return w.run(cmd, name, w.workOn)
 	}
 	return cmd
 }
@@ -124,7 +139,10 @@ func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq
 	if err != nil {
 		return err
 	}
-	if err := queue.Work(ctx, letters, func(job *client.Job) error { return w.attempt(c, job) }); err != nil {
+	switch err := queue.Work(ctx, letters, func(job *client.Job) error { return w.attempt(c, job) }); {
+	case errors.Is(err, client.ErrStuck):
+		return fail(exitFailure, err, stuckHint)
+	case err != nil:
 		return w.ended(ctx, err)
 	}
 	return nil
@@ -159,7 +177,10 @@ func (w *workRun) attempt(c *client.Client, job *client.Job) error {
 	case errors.Is(err, errLapsed), exited && exit.ExitCode() == exitBadJob:
 		now, cancel := context.WithTimeout(ctx, 0) // the worker is free while the job's copy is on its way
 		defer cancel()
-		return job.Bury(now, err)
+		if err = job.Bury(now, err); errors.Is(err, client.ErrNoDeadList) {
+			w.progress("%.8s is not given up: %v", job.ID(), err)
+		}
+		return err
 	}
 	return job.GiveBack(w.delay, err)
 }

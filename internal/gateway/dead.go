@@ -47,6 +47,8 @@ func (d *deadList) inTurn(r *http.Request, use func(context.Context, client.Dead
 	switch err := use(ctx, client.DeadListOf(c)); {
 	case errors.Is(err, client.ErrNotDead):
 		return problem{err, http.StatusNotFound}
+	case errors.Is(err, client.ErrNoDeadList):
+		return problem{err, http.StatusConflict}
 	case err != nil:
 		return problem{err, http.StatusServiceUnavailable}
 	}

@@ -286,6 +286,9 @@ func (d *lessor) serveBury(w http.ResponseWriter, r *http.Request) error {
 	case errors.Is(err, client.ErrCannotDie):
 		d.failed(job, reason)
 		return problem{errors.Join(err, job.GiveBack(client.Backoff, reason)), http.StatusConflict}
+	case errors.Is(err, client.ErrNoDeadList): // which has given it back
+		d.failed(job, reason)
+		return problem{err, http.StatusConflict}
 	case errors.Is(err, errNoReceiptYet):
 		w.WriteHeader(http.StatusAccepted)
 		return nil

@@ -311,19 +311,21 @@ paths:
         "202": {description: "The gateway has saved that, and goes on. If its state is lost first, the message comes again."}
         "204": {description: The dead list has the message.}
         "404": {$ref: "#/components/responses/Error", description: The lease has ended.}
-        "409": {$ref: "#/components/responses/Error", description: "The message is salvaged or `incomplete`, and has been given back."}
+        "409": {$ref: "#/components/responses/Error", description: "The message is salvaged or `incomplete`, or this is a device with its own key. The message has been given back."}
   /v1/dead:
     get:
       operationId: deadList
       summary: The identity's dead messages, oldest first. Those of over 64,000 bytes may lack their payload.
       responses:
         "200": {description: The messages., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Letter"}}}}}
+        "409": {$ref: "#/components/responses/Error", description: A device with its own key has no dead list.}
         "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
     delete:
       operationId: emptyDeadList
       summary: Drop all dead messages for good.
       responses:
         "204": {description: It is done.}
+        "409": {$ref: "#/components/responses/Error", description: A device with its own key has no dead list.}
         "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
   /v1/dead/retry:
     post:
@@ -333,6 +335,7 @@ paths:
         "200":
           description: They are back in the mailbox.
           content: {application/json: {schema: {type: object, required: [retried], properties: {retried: {type: integer}}}}}
+        "409": {$ref: "#/components/responses/Error", description: A device with its own key has no dead list.}
         "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
   /v1/dead/{id}:
     parameters:
@@ -343,6 +346,7 @@ paths:
       responses:
         "200": {description: The message., content: {application/json: {schema: {$ref: "#/components/schemas/Letter"}}}}
         "404": {$ref: "#/components/responses/Error", description: The list has no such message.}
+        "409": {$ref: "#/components/responses/Error", description: A device with its own key has no dead list.}
         "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
     delete:
       operationId: removeDeadLetter
@@ -350,6 +354,7 @@ paths:
       responses:
         "204": {description: It is done.}
         "404": {$ref: "#/components/responses/Error", description: The list has no such message.}
+        "409": {$ref: "#/components/responses/Error", description: A device with its own key has no dead list.}
         "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
   /v1/dead/{id}/retry:
     post:
@@ -360,6 +365,7 @@ paths:
       responses:
         "204": {description: It is back in the mailbox.}
         "404": {$ref: "#/components/responses/Error", description: The list has no such message.}
+        "409": {$ref: "#/components/responses/Error", description: A device with its own key has no dead list.}
         "503": {$ref: "#/components/responses/Error", description: The list could not be read or written. Call again.}
   /v1/senders:
     get:

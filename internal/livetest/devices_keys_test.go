@@ -2,6 +2,7 @@ package livetest
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -85,22 +86,120 @@ func aDeviceIsRevoked(l *live) {
 	l.listed("desk", "no mail is waiting\n")
 }
 
+// The jobs that a device gives up stay the firm's, and go with no copy of the device.
 func aRemovedDeviceKeepsItsDeadJobs(l *live) {
+	const why = "has no dead list"
 	l.name("me", "00")
 	l.name("firm", "11")
 	l.grant("firm", "worker")
-	l.lanternet(0, "", "send", "firm", "a bad job")
-	l.lanternet(0, "", "work", "worker", "--drain", "--", "sh", "-c", "exit 65")
-	_, warning := l.lanternet(0, "", "devices", "firm", "--remove", l.devices("firm")[0].Key.String())
-	l.contains(warning, "dead jobs")
-	l.lanternet(4, "", "dead", "worker", "--retry-all")
-	l.lanternet(4, "", "mailbox", "worker", "--block", "me")
+	for _, job := range [][]string{{"a bad job", "a"}, {", its next", "a"}, {", a failing one", "b"}} {
+		l.lanternet(0, "", "send", "firm", job[0], "--group", job[1])
+	}
+	l.lanternet(0, "", "send", "firm", "a good one", "--as", "worker")
+	out, log := l.lanternet(1, "", "work", "worker", "--drain", "--delay", "0s", "--", "sh", "-c",
+		`case $LANTERNET_JOB_GROUP in a) exit 65;; b) exit 1;; esac; cat`)
+	if out != "a good one" {
+		l.Fatalf("the worker has done %q", out)
+	}
+	for _, line := range []string{"is not given up", "a job is stuck", "attempt 10 at", "(stuck: 2)"} {
+		l.contains(log, line)
+	}
+	for _, refused := range [][]string{
+		{"dead", "worker"},
+		{"dead", "worker", "--empty"},
+		{"work", "worker", "--attempts", "3", "--", "true"},
+		{"gateway", "worker", "--leases", "--attempts", "3", "--listen", "127.0.0.1:0"},
+	} {
+		_, complaint := l.lanternet(2, "", refused...)
+		l.contains(complaint, why)
+	}
 
-	firms, _ := l.lanternet(0, "", "dead", "firm")
-	thiefs, _ := l.lanternet(0, "", "dead", "worker")
-	kept, shown := strings.Contains(firms, "a bad job"), strings.Contains(thiefs, "a bad job")
-	knownbug.Expect(l.T, "TH1", "identity: false; the removed device: true",
-		knownbug.If(!kept || shown, "the job is shown to the identity: %v; the removed device: %v", kept, shown))
+	l.revoke("firm", "worker")
+	for status, thief := range map[int][]string{
+		2: {"dead", "worker"}, 4: {"work", "worker", "--drain", "--", "cat"},
+	} {
+		if out, _ := l.lanternet(status, "", thief...); out != "" {
+			l.Fatalf("%v shows %q", thief, out)
+		}
+	}
+	l.lanternet(4, "", "mailbox", "worker", "--discard", "me")
+	secret, err := node.ReadKey(filepath.Join(l.dir, "lanternet", "identities", "worker", "identity.key"))
+	l.check(err)
+	// A thief need not use the commands.
+	box, err := l.open(client.Config{Secret: mail.DeadListSecret(secret), Reader: client.Onlooker}).Mailbox(l.ctx)
+	if len(box.Unread) > 0 || err != nil {
+		l.Fatalf("the removed key has %+v: %v", box, err)
+	}
+	l.grant("firm", "heir")
+	out, _ = l.lanternet(0, "", "recv", "heir", "--count", "3", "--bare")
+	for _, job := range []string{"a bad job", "its next", "a failing one"} {
+		l.contains(out, job)
+	}
+}
+
+func aDevicesGatewayBuriesNothing(l *live) {
+	firm := client.IdentityOf(l.name("firm", "11"))
+	l.grant("firm", "server")
+	sender := l.open(client.Config{})
+	sending, err := sender.Post(l.ctx, firm, mail.Envelope{Confirm: true}, strings.NewReader("a bad job"))
+	l.check(err)
+	_, err = sending.Delivered(l.ctx)
+	l.check(errors.Join(err, sender.Flush(l.ctx)))
+	g := l.gateway("server", "--leases", "--confirm-all")
+	var leases []struct{ Lease string }
+	for len(leases) == 0 {
+		l.check(json.Unmarshal(g.fetch(http.StatusOK, http.MethodPost, "/v1/leases", "", nil), &leases))
+	}
+	lease, job := "/v1/leases/"+leases[0].Lease, "/v1/dead/"+quorum.Hash{1}.String()
+	for _, call := range [][2]string{
+		{"POST", lease + "/dead"}, {"GET", "/v1/dead"}, {"DELETE", "/v1/dead"}, {"POST", "/v1/dead/retry"},
+		{"GET", job}, {"DELETE", job}, {"POST", job + "/retry"},
+	} {
+		l.contains(string(g.fetch(http.StatusConflict, call[0], call[1], "", nil)), "has no dead list")
+	}
+	g.fetch(http.StatusNotFound, http.MethodDelete, lease, "", nil)
+	g.kill()
+	if confirmed := l.confirmed(sender); len(confirmed) > 0 {
+		l.Fatalf("%v is confirmed", confirmed)
+	}
+	l.revoke("firm", "server")
+	l.grant("firm", "heir")
+	l.drains(0, "a bad job", "heir")
+}
+
+func aDevicesQueueBuriesNothing(l *live) {
+	owner, key := l.open(client.Config{Secret: l.name("firm", "11")}), quorum.GenerateSecret()
+	grant, err := client.DeviceKeysOf(owner).Grant(l.ctx, client.IdentityOf(key), "")
+	l.check(err)
+	device := l.open(client.Config{Secret: key, Grant: grant})
+	if _, err := client.NewWorkQueue(device, client.WorkConfig{Attempts: 1}); !errors.Is(err, client.ErrNoDeadList) {
+		l.Fatalf("a number of attempts gives %v", err)
+	}
+	sending, err := l.open(client.Config{}).Send(l.ctx, owner.Identity(), []byte("a bad job"))
+	l.check(err)
+	_, err = sending.Delivered(l.ctx)
+	l.check(err)
+	_, err = client.DeviceKeysOf(owner).Unlock(l.ctx)
+	l.check(err)
+	queue, err := client.NewWorkQueue(device, client.WorkConfig{})
+	l.check(err)
+	err = queue.Work(l.ctx, device.Drain(l.ctx), func(job *client.Job) error {
+		if err := job.Bury(l.ctx, nil); !errors.Is(err, client.ErrNoDeadList) {
+			l.Errorf("a burial gives %v", err)
+		}
+		return nil // as does a worker that takes the job for dead
+	})
+	if !errors.Is(err, client.ErrStuck) {
+		l.Fatalf("the drain ends with %v", err)
+	}
+	l.check(device.Flush(l.ctx))
+	again := l.open(client.Config{Secret: key, Grant: grant})
+	for letter, err := range again.Drain(l.ctx) {
+		l.check(err)
+		l.contains(string(letter.Payload), "a bad job")
+		return
+	}
+	l.Fatal("the job is gone")
 }
 
 // awaitNoMail allows for the round that follows the last device's acknowledgement.

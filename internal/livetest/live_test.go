@@ -69,6 +69,8 @@ func TestLive(t *testing.T) {
 			"a revoked device":          aDeviceIsRevoked,
 			"a revoked gateway":         aGatewayIsRevoked,
 			"a revoked worker":          aRemovedDeviceKeepsItsDeadJobs,
+			"a device's leases":         aDevicesGatewayBuriesNothing,
+			"a device's queue":          aDevicesQueueBuriesNothing,
 			"locked mail":               lockedMailWaitsForItsKey,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,

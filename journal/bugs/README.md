@@ -10,8 +10,6 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [TH1](TH1.md): The dead jobs of a device that has its own key are lost with that key, and a removed device can still read and drop them. (`TestLive`)
-
 ## Limits that can lose mail or answer wrongly
 
 These are not open, since [every attempt at a fix has failed](../impossible.md). Each has a test of the safest answer.

@@ -10,7 +10,7 @@ import type { ReceiveOptions } from "./inbox.js";
 import { Deadline } from "./patience.js";
 import type { Posts } from "./posts.js";
 import type { Mail } from "./received.js";
-import { fromOf } from "./signer.js";
+import { fromOf, termsOf } from "./signer.js";
 import { Queue } from "./store.js";
 import { type Hex, utf8 } from "./wire.js";
 
@@ -28,8 +28,19 @@ export type Original = Omit<Mail, "acknowledge"> & { origin?: Origin };
 
 export type DeadJob = Original & { origin: Origin };
 
-export const deadListIdentity = (owner: Identity): Identity =>
-  new Identity(hmac(sha256, owner.seed, utf8("lanternet/1/dead-list")));
+/** Refuses a `BadJobError`, a number of attempts and each call of a `DeadList`, for an identity with a grant. */
+export class NoDeadListError extends Error {
+  override name = "NoDeadListError";
+  override message = "a device with its own key has no dead list, which would be lost with that key: " +
+    "a failed job stays in the mailbox, so have the worker store a bad one and finish it, or use the identity's own key";
+}
+
+export const hasDeadList = (owner: Identity): boolean => !termsOf(owner.signer).grant;
+
+export function deadListIdentity(owner: Identity): Identity {
+  if (!hasDeadList(owner)) throw new NoDeadListError();
+  return new Identity(hmac(sha256, owner.seed, utf8("lanternet/1/dead-list")));
+}
 
 /** Returns the job for which a copy stands, or any other letter as it is. */
 export function originalOf({ acknowledge: _, ...mail }: Mail): Original {

@@ -3,9 +3,9 @@
 // An acknowledgement covers all of a sender's earlier letters, but jobs end in any order. So the store says which jobs
 // have ended, and only each sender's ended prefix is acknowledged. The loss of those records only repeats jobs.
 
-import { type DeadList, type Original, originalOf } from "./deadlist.js";
+import { type DeadList, hasDeadList, NoDeadListError, type Original, originalOf } from "./deadlist.js";
 import { maxAttempts, shortReason } from "./envelope.js";
-import { parseIdentity } from "./identity.js";
+import { type Identity, parseIdentity } from "./identity.js";
 import type { ReceiveOptions } from "./inbox.js";
 import type { Contents } from "./mailbox.js";
 import { Deadline, sleep } from "./patience.js";
@@ -26,7 +26,10 @@ const buryPause = 10_000;
 export interface WorkOptions extends ReceiveOptions {
   /** How many jobs may run at once. By default 1. */
   workers?: number;
-  /** How often any job is tried before it dies. By default that is 10 for a job with a group, and no limit for others. */
+  /**
+   * How often any job is tried before it dies. By default that is 10 for a job with a group, and no limit for others.
+   * A device with its own key cannot set it.
+   */
   attempts?: number;
 }
 
@@ -48,9 +51,22 @@ export class RetryError extends Error {
   }
 }
 
-/** A worker throws this to send its job to the dead list at once. */
+/** A worker throws this to send its job to the dead list at once. On a device with its own key the job is stuck instead. */
 export class BadJobError extends Error {
   override name = "BadJobError";
+}
+
+/**
+ * On a device with its own key no job dies. After 10 attempts or a `BadJobError` it is stuck: it stays in the mailbox,
+ * holds up its group, and is tried every 30 s. `onTrouble` gets this each time, and `untilEmpty` ends with it once no
+ * other job can run.
+ */
+export class StuckError extends Error {
+  override name = "StuckError";
+
+  constructor(readonly ids: string[], options?: ErrorOptions) {
+    super(`${ids.length} stuck, first ${ids[0]}: a job keeps failing, and stays in the mailbox, since a device with its own key has no dead list`, options);
+  }
 }
 
 const Progress = struct({
@@ -84,6 +100,10 @@ class Turns {
   private retriedLast = false;
 
   constructor(private readonly workers: number) {}
+
+  get idle(): boolean {
+    return this.busy === 0;
+  }
 
   add(entry: Entry): void {
     const { from } = entry.job!;
@@ -139,6 +159,7 @@ export class JobRecords {
 
 /** What a queue needs of its client. */
 interface JobSource {
+  readonly identity: Identity;
   readonly deadList: DeadList;
   receive(options: ReceiveOptions): AsyncIterable<Mail>;
   mailbox(): Promise<Contents>;
@@ -151,6 +172,9 @@ export class WorkQueue {
   /** The records whose letters have yet to come in this run. */
   private readonly records = new Map<string, Progress>();
   private readonly tasks = new Set<Promise<void>>();
+  /** The first jobs of lines that would have died in this run, if there were a dead list. */
+  private readonly stuck = new Set<Entry>();
+  private readonly deathless: boolean;
   private readonly turns: Turns;
   private readonly life: Deadline;
   private deaths?: Promise<Map<Hex, number>>;
@@ -165,6 +189,8 @@ export class WorkQueue {
     const { workers = 1, attempts = 1, signal } = options;
     must(typeof worker === "function", "a worker is a function");
     must([workers, attempts].every((n) => Number.isInteger(n) && n >= 1), "workers and attempts are whole numbers from 1 up");
+    this.deathless = !hasDeadList(client.identity);
+    if (this.deathless && options.attempts !== undefined) throw new NoDeadListError();
     this.turns = new Turns(workers);
     this.life = new Deadline(Infinity, around.closed, signal);
   }
@@ -210,7 +236,19 @@ export class WorkQueue {
   }
 
   private async awaitHeld(limit: number): Promise<void> {
-    while (this.held >= limit && !this.life.signal.aborted) await new Promise<void>((wake) => (this.wake = wake));
+    while (this.held >= limit && !this.life.signal.aborted) {
+      if (this.windingUp && this.turns.idle) throw new StuckError([...this.stuck].map(({ job }) => job!.id));
+      await new Promise<void>((wake) => (this.wake = wake));
+    }
+  }
+
+  /** A drain lends nothing while all its lines are stuck. */
+  private get windingUp(): boolean {
+    return !!this.options.untilEmpty && this.stuck.size > 0 && this.stuck.size === this.lines.size;
+  }
+
+  private isOverdone({ name, attempts }: Entry): boolean {
+    return this.deathless && name !== undefined && attempts >= groupAttempts;
   }
 
   /** A failure of the store stops the queue. */
@@ -227,7 +265,7 @@ export class WorkQueue {
     const group = job.envelope?.group ?? "";
     const name = mail.proof === "section" && !mail.incomplete ? `job-${mail.id}` : undefined;
     const limit = name ? (this.options.attempts ?? (group ? groupAttempts : Infinity)) : Infinity;
-    const deaths = limit < Infinity ? (await (this.deaths ??= this.readDeaths())).get(job.id) : undefined;
+    const deaths = limit < Infinity && !this.deathless ? (await (this.deaths ??= this.readDeaths())).get(job.id) : undefined;
     const saved = this.records.get(name ?? "");
     this.records.delete(name ?? "");
     const entry: Entry = {
@@ -257,9 +295,10 @@ export class WorkQueue {
 
   /** Is for the first job of a line. */
   private schedule(entry: Entry): void {
+    if (this.isOverdone(entry)) entry.due ||= Date.now() + lastBackoff; // its last attempt may have stopped the program
     const wait = Math.min(entry.due - Date.now(), maxDelay);
     if (this.life.signal.aborted) return;
-    if (entry.state === "dying" || entry.attempts >= entry.limit) return this.start(this.bury(entry));
+    if (!this.deathless && (entry.state === "dying" || entry.attempts >= entry.limit)) return this.start(this.bury(entry));
     if (wait <= 0) return this.offer(entry);
     entry.pause ||= firstBackoff;
     void sleep(wait, entry.over.signal).then(() => entry.job && this.offer(entry));
@@ -271,9 +310,9 @@ export class WorkQueue {
   }
 
   private lend(): void {
-    for (let next; !this.life.signal.aborted && (next = this.turns.take()); ) {
+    for (let next; !this.life.signal.aborted && !this.windingUp && (next = this.turns.take()); ) {
       const [entry, free] = next;
-      if (entry.job) this.start(this.attempt(entry, entry.job).finally(() => (free(), this.lend())));
+      if (entry.job) this.start(this.attempt(entry, entry.job).finally(() => (free(), this.lend(), this.wake())));
       else free();
     }
   }
@@ -303,9 +342,19 @@ export class WorkQueue {
     entry.pause = Math.min(Math.max(2 * entry.pause, firstBackoff), lastBackoff);
     entry.due = Date.now() + Math.ceil(error instanceof RetryError ? error.delay : entry.pause);
     entry.reason = error instanceof Error ? error.message : String(error);
-    if (error instanceof BadJobError && entry.name) entry.state = "dying";
+    const isBad = error instanceof BadJobError && entry.name !== undefined;
+    if (isBad && this.deathless) this.around.onTrouble(new NoDeadListError(undefined, { cause: error }));
+    if (this.deathless && (isBad || this.isOverdone(entry) || this.stuck.has(entry))) this.stick(entry, error);
+    else if (isBad) entry.state = "dying";
     await this.save(entry);
     if (entry.job) this.schedule(entry);
+  }
+
+  private stick(entry: Entry, cause: unknown): void {
+    if (!entry.job) return;
+    this.stuck.add(entry);
+    entry.due = Math.max(entry.due, Date.now() + lastBackoff);
+    this.around.onTrouble(new StuckError([entry.job.id], { cause }));
   }
 
   private async bury(entry: Entry): Promise<void> {
@@ -329,6 +378,7 @@ export class WorkQueue {
   private async end(entry: Entry): Promise<void> {
     const size = entry.job!.data.length + jobOverhead;
     Object.assign(entry, { job: undefined, state: "ended", reason: "" });
+    this.stuck.delete(entry);
     entry.over.end(new Error("the job is no longer with this worker"));
     const [unacked, prefix] = [this.unacked.get(entry.sender)!, [] as Entry[]];
     while (unacked.size > 0 && !first(unacked)!.job) prefix.push(shift(unacked));

@@ -3,7 +3,10 @@ import { randomBytes } from "node:crypto";
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
-import { Client, Identity, InvalidError, LockedError, type Mail, memoryStore, type Network, type Options, parseNetwork, verifyReceiptFile } from "../src/index.js";
+import {
+  BadJobError, Client, Identity, InvalidError, LockedError, type Mail, memoryStore, type Network, NoDeadListError, type Options,
+  parseNetwork, RetryError, StuckError, verifyReceiptFile,
+} from "../src/index.js";
 import { startNetwork } from "./network.js";
 
 const text = (mail: Mail) => new TextDecoder().decode(mail.data);
@@ -90,6 +93,30 @@ describe("beside devices that have keys of their own", { timeout: 600_000 }, () 
     const own = new Identity();
     return new Identity(own.seed, (await local.go("devices", firm, "--grant", own.toString()))[0].grant);
   }
+
+  test("a device buries no job, and its drain ends without those that are stuck", async (t) => {
+    const [firm, partner, troubles] = [await firmWith("w"), await open(t, new Identity()), [] as unknown[]];
+    const device = await open(t, await deviceOf("w"), { onTrouble: (error) => void troubles.push(error) });
+    const jobs = ["a-bad", "a-next", "b-failing", "c-good"];
+    const sent = await Promise.all(jobs.map((job) => partner.post(firm.toString(), job, { group: job[0] })));
+    await partner.flush();
+    const { deadList } = device;
+    for (const refused of [() => device.work(() => {}, { attempts: 3 }), () => deadList.jobs(), () => deadList.retryAll(), () => deadList.empty()]) {
+      await assert.rejects(refused, NoDeadListError);
+    }
+    const attempts: Record<string, number> = {};
+    const draining = device.work(({ data, attempt }) => {
+      const job = new TextDecoder().decode(data);
+      attempts[job] = attempt;
+      if (job !== "c-good") throw job === "a-bad" ? new BadJobError("bad") : new RetryError(0);
+    }, { untilEmpty: true });
+    await assert.rejects(draining, { name: "StuckError", ids: [sent[0]!.id, sent[2]!.id] });
+    assert.deepEqual(attempts, { "a-bad": 1, "b-failing": 10, "c-good": 1 });
+    assert.deepEqual([NoDeadListError, StuckError].map((kind) => troubles.filter((error) => error instanceof kind).length), [1, 2]);
+    await device.flush();
+    await local.go("devices", "w", "--remove", device.deviceKey);
+    assert.deepEqual((await drain(await open(t, await deviceOf("w")))).map(text), jobs);
+  });
 
   test("a device of this client's sends, reads and makes rules until it is removed", async (t) => {
     const [firm, partner, content] = [await firmWith("d"), await open(t, new Identity()), randomBytes(200_000)];

@@ -310,7 +310,7 @@ func usersWithin(seed uint64, draw Draw, allowance int) (Result, int) {
 	w.log.Info("sim: " + description)
 	settle, keys := us.settle, &keyLogCopies{w: w, dice: newDice(seed, 12)}
 	if draw.Jobs {
-		settle = us.hire(pick(d, []float64{1, 3}), p.span).settle
+		settle = us.hire(pick(d, []float64{1, 3}), p.span, draw.Deathless).settle
 	} else if draw.Devices {
 		settle = us.found(pick(d, []float64{1, 3}), p.span, func() {
 			if len(p.mix) > 0 && w.now < p.span {

@@ -25,11 +25,14 @@ type jobRun struct {
 func isBad(l *userLetter) bool { return l.id%11 == 0 }
 
 // hire is live for a run of jobs.
-func (us *users) hire(rate float64, end time.Duration) *jobRun {
+func (us *users) hire(rate float64, end time.Duration, deathless bool) *jobRun {
 	r := &jobRun{
 		users: us, consumer: us.add(), deadList: us.add(), producers: []*user{us.add(), us.add()},
 		workers: pick(us.dice, []int{1, 3, 8}), attempts: pick(us.dice, []int{1, 2, 4}),
 		finished: map[*userLetter]bool{}, copies: map[*userLetter][]*userLetter{},
+	}
+	if deathless {
+		r.attempts = clientcore.Deathless
 	}
 	us.started = func(s *session) {
 		if s.device.user == r.consumer {
@@ -184,7 +187,8 @@ func (q *sessionQueue) work(j *simJob) {
 	q.w.after(q.dice.between(0, pick(q.dice, []time.Duration{10 * time.Millisecond, 300 * time.Millisecond})), func() {
 		q.s.do(func() {
 			delete(q.out, j)
-			if j.Provisional || !isBad(l) && q.dice.chance(0.9) {
+			mended := q.attempts == clientcore.Deathless && q.settling // or a stuck job would never end
+			if j.Provisional || mended || !isBad(l) && q.dice.chance(0.9) {
 				q.finished[l] = q.finished[l] || !j.Provisional || !q.s.device.owes(l)
 				q.policy.Finish(q.w.Now(), j)
 			} else {
@@ -202,7 +206,7 @@ func (q *sessionQueue) judge(j *simJob) string {
 	switch {
 	case store.ended[l]:
 		return "after its end was saved"
-	case store.attempts[l] > q.attempts:
+	case store.attempts[l] > q.attempts && q.attempts != clientcore.Deathless:
 		return "too often"
 	case len(q.out) >= q.workers:
 		return "to one worker too many"
@@ -224,6 +228,9 @@ func (q *sessionQueue) judge(j *simJob) string {
 // bury sends a letter in the copy's place, and another if that is given up.
 func (q *sessionQueue) bury(j *simJob) {
 	l := j.Letter.letter
+	if q.attempts == clientcore.Deathless {
+		q.w.fail(Durable, "%v dies, with no dead list to take it", l)
+	}
 	q.w.note("job dies", "letter", l.id)
 	q.s.sender.write(q.deadList, l.size, true)
 	sent := q.letters[len(q.letters)-1]

@@ -66,6 +66,18 @@ func TestSeedsOfJobs(t *testing.T) {
 	}
 }
 
+func TestSeedsOfAQueueWithoutADeadList(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := Random(seed, Draw{Users: true, Jobs: true, Deathless: true}); result.Violation != nil {
+				t.Fatalf("%v\n%s", result.Violation, result.Mix)
+			}
+		})
+	}
+}
+
 func TestSeedsOfDevices(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 12; seed++ {

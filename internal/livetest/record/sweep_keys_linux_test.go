@@ -20,7 +20,7 @@ var sweepKeys = flag.Bool("keys", false, "give the sweep's devices keys of their
 
 const grantFile = "grant.txt"
 
-// keyed reports whether a user's devices have keys of their own. The worker's have not, since it must have one dead list.
+// keyed reports whether a user's devices have keys of their own. The worker's have not, since it needs a dead list.
 func (u *user) keyed() bool { return *sweepKeys && u.name != worker }
 
 // own runs `devices` where the identity's key is.

@@ -130,11 +130,13 @@ type WorkQueue[L any] struct {
 	turns    jobTurns[L]
 	serial   uint64
 	held     int64
+	stuck    int // how many lines start with a stuck job
+	draining bool
 	effects  JobEffects[L]
 }
 
 // NewWorkQueue restores a queue from an identity's records. It lends to so many workers at once, and each job so
-// often. Zero attempts means the defaults that GroupAttempts describes.
+// often. Zero attempts means the defaults that GroupAttempts describes, and Deathless that no job dies.
 func NewWorkQueue[L any](workers, attempts int, records []Record) (*WorkQueue[L], error) {
 	q := &WorkQueue[L]{
 		attempts: attempts, lines: map[lineKey][]*Job[L]{}, unacked: map[quorum.PublicKey][]*Job[L]{},
@@ -155,7 +157,7 @@ func NewWorkQueue[L any](workers, attempts int, records []Record) (*WorkQueue[L]
 // Held returns about how much memory the jobs take that have not ended. It is zero once all have.
 func (q *WorkQueue[L]) Held() int64 { return q.held }
 
-// IsLimited reports whether a job dies after some attempts.
+// IsLimited reports whether a job has a set number of attempts.
 func (q *WorkQueue[L]) IsLimited(j *Job[L]) bool {
 	return !j.Provisional && (q.attempts > 0 || j.Group != "")
 }
@@ -165,7 +167,7 @@ func (q *WorkQueue[L]) isSpent(j *Job[L]) bool {
 	if limit == 0 {
 		limit = GroupAttempts
 	}
-	return q.IsLimited(j) && j.attempts >= limit
+	return limit != Deathless && q.IsLimited(j) && j.attempts >= limit
 }
 
 // Add takes the next letter that the reader has yielded. One that is known to be on the dead list ends at once.
@@ -193,6 +195,9 @@ func (q *WorkQueue[L]) Add(now time.Time, j *Job[L], isDead bool) {
 
 // schedule is for a job that has become the first of its line.
 func (q *WorkQueue[L]) schedule(now time.Time, j *Job[L]) {
+	if q.attempts == Deathless {
+		q.spare(now, j)
+	}
 	if j.state == jobDying || q.isSpent(j) {
 		q.kill(j)
 		return
@@ -202,6 +207,9 @@ func (q *WorkQueue[L]) schedule(now time.Time, j *Job[L]) {
 
 // Lend returns the next job, or else nil and when to ask again unless something else happens first. That may be never.
 func (q *WorkQueue[L]) Lend(now time.Time) (j *Job[L], again time.Time) {
+	if q.isWindingUp() {
+		return nil, time.Time{}
+	}
 	if j, again = q.turns.take(now); j == nil {
 		return nil, again
 	}
@@ -226,6 +234,9 @@ func (q *WorkQueue[L]) GiveBack(now time.Time, j *Job[L], f Failure) {
 		j.attempts--
 	}
 	q.turns.release(j)
+	if q.attempts == Deathless {
+		f = q.stick(j, f)
+	}
 	if f.Fatal && !j.Provisional || q.isSpent(j) {
 		q.kill(j)
 		return
@@ -264,6 +275,9 @@ func (q *WorkQueue[L]) end(now time.Time, j *Job[L]) {
 func (q *WorkQueue[L]) markEnded(j *Job[L]) {
 	if j.state == jobLent {
 		q.turns.release(j)
+	}
+	if j.IsStuck() {
+		q.stuck--
 	}
 	j.state, j.reason, q.held = jobEnded, "", q.held-j.Size-JobOverhead
 	q.effects.Ended = append(q.effects.Ended, j)

@@ -17,6 +17,7 @@ type lending struct {
 	began time.Time     // the latest
 	pause time.Duration // the latest backoff; zero until the job has failed
 	spent time.Duration // on failures
+	stuck bool          // see jobs_stuck.go
 }
 
 // jobTurns decides which of the lines' first jobs goes next. Senders take turns, each with its oldest job.
