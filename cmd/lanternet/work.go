@@ -48,7 +48,7 @@ const exitBadJob = 65
 // signalTime is how long a command that a signal has ended is not blamed for that.
 const signalTime = 200 * time.Millisecond
 
-const stuckHint = "run it again with a command that finishes them; `lanternet recv` also takes them, lapsed ones too, " +
+const stuckHint = "run it again with a command that finishes them; `lanternet recv` takes them with all other mail, lapsed jobs too, " +
 	"and `lanternet mailbox --discard SENDER` drops all that a sender has sent"
 
 var errLapsed = errors.New("its deadline has passed")
