@@ -140,10 +140,29 @@ These were other machines, and the stores were on their own disks, so the change
 | The last receipt after the heal (s) | Over 65 | 13.5 | 30 |
 | Largest node (MiB) | 128 | 86 | 80 |
 
-## 900 machines
+## 500 machines
 
 **Question.** At 260 machines a source has met most destinations before. With 1,500 sections nearly every message needs a new connection and a new key, and the loss makes four times the new keys. Does the healing still end, and is the forecast right?
-1,000 machines would take all that is left of the budget, with a minute to spare, and a run that is cut off has no verdict. So this one has 900.
+1,000 machines would take all that is left of the budget, with a minute to spare, and a run that is cut off has no verdict. So we asked for 900. **More than 500 were refused,** and this one has 500.
+
+**Answer. It collapsed before the first fault,** at 70ce26fb with seed 7, and never recovered. Of 1,945,302 messages 990,982 had receipts, 571,318 of them late. 58,744 mailboxes could not be read in time, so **the run does not show that mail was safe.**
+Of the rest, none with a receipt was missing. 4,141 accepted messages had not arrived when it ended. [The report](the-climb-500-failed-report.txt) is made from [the merged summary](the-climb-500-failed.gz).
+
+| | 260 machines | 500 |
+|---|---|---|
+| Connecting the clients, on the median machine (s) | 0.16 | 2.3 |
+| At a tenth of the load: p50, p99 (ms) | 512, 1,070 | 1,018, 3,900 |
+| At a quarter: p99 (ms); ends of handshakes for a message | 903; 1.6 | 9,742; 10 |
+| At a quarter: busy cores on the median machine | 0.5 | 0.6 |
+
+So mail was slow while the machines were two thirds idle. At the end four machines had links that were missing, and about 140 reported one of those as silent. Searches for censuses then filled the machines by second 30, as they had after the healing on 260.
+Whatever began it, **the nodes do not come back from that state while the load lasts.**
+
+## 500 machines, with the network timed
+
+**Question.** Did the network begin that collapse, or the nodes? Beyond 256 machines its tunnels sleep after 30 s, and of 260 machines few pairs are silent for so long.
+Each machine now times a datagram to every other in 24 s, from before the nodes start. The first lap shows what a first packet costs, and the later ones keep the tunnels awake. The build, the workload and the checker are the same.
+A pass would not replace the failure: it would be a pass on a network without that delay.
 
 ## The prediction for 500 and 1,000 machines
 
