@@ -86,8 +86,13 @@ unit:
 # The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
 CONCURRENT := ./client ./quorum $(addprefix ./internal/,$(addprefix daemon/,admin api/... node rawio store transport) protocol/quota checkpoint doctor gateway genesis localnet web lab/dedup lab/process)
 
+# The detector itself can crash under testing/synctest (golang/go#78156). That is no verdict, so it alone is run again.
+RACE := go test -race -timeout 30m $(CONCURRENT)
+
 race: ## Run the tests of concurrent code under the race detector, which needs a C compiler
-	go test -race -timeout 30m $(CONCURRENT)
+	mkdir -p bin; $(RACE) > bin/race.log 2>&1; status=$$?; cat bin/race.log; \
+	if grep -q 'ThreadSanitizer: CHECK failed' bin/race.log && ! grep -qE -e '--- FAIL|DATA RACE|^panic' bin/race.log; \
+	then $(RACE); else exit $$status; fi
 
 lanes:
 	go test -race -timeout 30m -run Lanes ./internal/lab/sim
