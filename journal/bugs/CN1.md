@@ -26,7 +26,7 @@ What is left: the leader's first attempt still fills its line, an inbox's run ca
 and a member that is behind fetches the same messages from several fellows. A cure would have a coordinator know its line's speed, and keep votes and small mail ahead of large.
 
 **Test.** `TestABurstOnLinesOfTenMegabitsHoldsUpNoOtherMail`, in which a message waited 56 s before, `TestAStandInSendsOnePieceAtATimeAndNoneTwice` and `TestAPieceThatIsLostIsSentAgain`.
-`TestABurstOnSlowerLinesHoldsUpNoOtherMail` has 4 Mbit/s, where a message waited 252 s, then 125, and with [budgets](../budgets.md) 25. The same with 3 Mbit/s is expected to fail.
+`TestABurstOnSlowerLinesHoldsUpNoOtherMail` has 4 Mbit/s, where a message waited 252 s, then 125, and with [budgets](../budgets.md) 25. `TestABurstOnLinesOfTwoMegabitsHoldsUpNoOtherMail` is expected to fail.
 
 **Cost.** A long run that is not a first attempt takes one more round trip for its inbox, and up to seven more for its outbox, or one for each piece where a trip takes over a timeout.
 A piece that is lost on a connection that stays up is sent again after a timeout and up to 10 s more, and no longer after one timeout. Members that a stand-in's round did not need fetch the inbox's messages themselves, so their readers may get those later.
@@ -76,5 +76,14 @@ While a round is overdue, members now wait in a queue once 512 KiB of pieces are
 | **The same, but they wait in a queue,** or on a fast line each would wait for a repeat | 12 | 17 to 28 s |
 
 At 3 Mbit/s that gives 22 to 40 s with four seeds.
+
+The expected failure was at 3 Mbit/s until its seeds, 1 to 4, all came in under 30 s by chance at 70ce26fb. The bug had not gone, so it is now at 2 Mbit/s.
+
+| Build | Line | Seeds | Longest waits | Seeds over 30 s |
+|---|---|---|---|---|
+| d564e58c | 3 Mbit/s | 1 to 12 | 23 to 48 s | 6 |
+| 4119a535 | 3 Mbit/s | 1 to 12 | 21 to 46 s | 8 |
+| 70ce26fb | 3 Mbit/s | 1 to 12 | 24 to 45 s | 8 |
+| 70ce26fb | 2 Mbit/s | 1 to 6 | 111 to 298 s | 6 |
 
 **Known issue.** On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost.

@@ -79,7 +79,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [RB9](RB9.md): If over half of a recipient's section loses mail, and after a long outage at most a third of the sender's section remembers its receipt, the stream's further mail waits until the lost mail returns. It is not dropped. (`TestAGapIsPassedThoughFewRememberTheReceipt`)
 - [EV2](EV2.md): On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost. (`make everyday ONLY=backups`)
 - [SD4](SD4.md): If hostile members lead three handovers in a row, and only renew the key, a newcomer waits another ten minutes. No mail waits for that. (`TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch`)
-- [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail`)
+- [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfTwoMegabitsHoldsUpNoOtherMail`)
 - [SD2](SD2.md): Each hostile leader of a handover holds up its section's mail for 2.2 s. If over a dozen lead in a row across the two halves of a merge, or fewer just after a slow restart, mail takes over 30 s. Nothing is lost. (`TestHostileLeadersOfBothHalvesOfAMergeMakeNoMailLate`)
 - [HG99](HG99.md): At 512 kbit/s or less, a gateway with many identities or in a full-sized section can read two or three times more slowly than its line allows. Nothing is lost. No fix has been tried. (no test)
 - [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)

@@ -60,11 +60,9 @@ func TestABurstOnSlowerLinesHoldsUpNoOtherMail(t *testing.T) {
 	}
 }
 
-func TestABurstOnLinesOfThreeMegabitsHoldsUpNoOtherMail(t *testing.T) {
+// At 3 Mbit/s the wait falls on either side of the limit by chance. At 2 it is several times the limit.
+func TestABurstOnLinesOfTwoMegabitsHoldsUpNoOtherMail(t *testing.T) {
 	t.Parallel()
-	var slowest time.Duration // One run can be just in time by chance.
-	for seed := uint64(1); seed <= 4 && slowest <= 30*time.Second; seed++ {
-		slowest = burstOnSlowLines(t, seed, 3)
-	}
+	slowest := burstOnSlowLines(t, 1, 2)
 	knownbug.Expect(t, "CN1", "a small message waited", knownbug.If(slowest > 30*time.Second, "a small message waited %v", slowest))
 }
