@@ -136,6 +136,48 @@ The remaining device and a later one got all that mail, and the later one's orde
 
 **Verdict.** Keep it, for mail. A work queue on such a device was not safe from its loss. TH1 has since been fixed, and this check not repeated.
 
+## With devices, the register and the new healing
+
+A third model, which wrote none of d564e58c..70ce26fb, made these runs once each. `make test` shared the cores for most of them.
+
+| Run | Commit | Outcome |
+|---|---|---|
+| `make outsider`, its eight runs in seven lanes on 12 cores | 70ce26fb | All passed, and all 12,202 messages were delivered. The longest wait that counts was 17.1 s, in `sections`, whose slowest receipt took 31.6 s with an outage. The miss at 5cce6890 did not recur, and stays untraced. |
+| `make audit` | 70ce26fb | Passed: 5,354 of 5,354, and 16.5 s. |
+| The sweep with `-keys`, seeds 771301 and 771302 | 70ce26fb | Both passed. |
+| `make record`: its eight tests that run in turn | f68a490f | All passed. |
+| `make record`: its 18 long scenarios, three at a time | f68a490f | **Five finished,** and passed: wrong clocks; storms; a checkpoint; old and empty disks; leaves, merges and splits. The longest wait was 15.0 s. |
+| `make heal` | f68a490f | All mail arrives. **The gate still misses,** as [CR1](bugs/CR1.md) expects, with no receipt in the worst first minute. |
+
+Time ran out, so four scenarios were ended with no verdict: kills and pauses; files, batches, leases and stamps; a long outage with old disks; a sender with an old disk. The other 9 never began.
+`make everyday`, `make healing`, `make full-disks`, `make mutants` and the other gates were not run.
+
+| Promise | Evidence | Outcome |
+|---|---|---|
+| The five, the last for clients only | `outsider`, `audit` | Held |
+| Complete drains; old and empty disks; splits, merges and the least size; a hostile third | The same, `record` | Held |
+| Saved mail outlasts a crash; mail for each listed device; flushed mail does not come again; one key makes one message; a removed device can do nothing | The sweep | Held |
+| Order and acknowledgements through lost state; wrong clocks | `record` | Held, at f68a490f |
+| A lying forwarder, stamps, sending without anchors, rescues, overload, stale sections, the register | None | **Not checked** |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| An idle identity's memory, from 512 to 560 bytes | **Looser, with cause,** and no fault test. It measures 486 bytes at d564e58c and 535 at f68a490f. `Identity` grew from 112 to 128 bytes, and `Stream` from 384 to 400, which is allocated as 416. The grant is already a handle of one word. The margin was 26 bytes and is 25. An earlier field [went into a map](client-core.md) to keep the old limit. |
+| `make heal`, with three seeds | A stricter gate: the old seed stays, and each must deliver everything. But the early demand is an expected failure, which any one seed meets. So nothing would show that a good seed had come to stall. |
+| `TestBatchesFollowUtilization` | **Looser.** Half-busy machines have 1,100 ms for a receipt, and had 700. That follows [a choice](utilization.md) of headroom over speed. The 700 ms hold at 30%, which is a new case. |
+| The heap's budget | It follows the new rule. Its case of 30 MiB gave way to ones of 22 and 50. |
+| Seed 211 | It draws another run, and must now pass. Two scripts keep HG74's expected failure. `…IsOnlyLate` no longer meets the stopped neighbour of its name. |
+| `TestAnchorsWord` | Stricter: the former members now fetch fresh roots, and are refused after 2 minutes and not 11. |
+| Mail with a way round, behind a hostile leader | Stricter: 10 s, from 62.5. |
+| The lab's chains across hosts | As strict. A key counts only if certified links lead to it from the roots, and a merged one needs both parents. |
+| The lab's last question, repeated for 3 s | **Slightly looser,** on many hosts only. A section may finish its handover in that time, where one host has always had 30 s. No message gains time. |
+| The simulator's deadline with the register | Unchanged without it. With it, **wider than its cause:** the outage of one anchor restarts every message's 30 s, and too few anchors stop the time of sections that have not sealed. So this check would not see mail wait for anchors that it does not need. |
+| `tools/audit` and refoundings | It now takes the refounding of a key that names a register, if that has expired and the anchors have signed. It does not ask why the key expired. |
+
+The rest of the tests' changes were skimmed, and no other limit, timing, workload or seed was eased. Those of `model` and of the lab's reports and forecast were not read.
+
 ## Leads that were not followed
 
 - In `sim --jobs --seed 2122` at f80a88cd, a reader that follows its mailbox had four of five answers, and waited for about a minute on two nodes that had lost power. Real connections are pinged, which the simulator leaves out.
