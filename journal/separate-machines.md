@@ -95,3 +95,36 @@ The rule lets an outage anywhere excuse all mail, so two were also looked at by 
 
 - For 10 to 15 s after coming back with old or empty stores, most of those nodes did not answer `Status` within 1.5 s. Eleven were copying at once on two cores, which may be all there is to it. All had caught up after about 30 s, and no mail was late.
 - The one `send` that was refused had state. [EV1](bugs/EV1.md) has it.
+
+## A second run, before the formats are final
+
+Batching, healing, the fetching of keys, readers' statements and the stored formats have changed since 4c600e7e, and the checkers have become one.
+Do the promises still hold on separate machines that lose power and links? Someone who wrote none of the code fixed this design before the run.
+
+The machines, the network and the commands' loops are as above. The load has the seed 6704, and [the one checker](../docs/promises.md#the-checker) judges it.
+
+| At (s) | Fault |
+|---|---|
+| 8 | The last 48 nodes start to join. |
+| 14, 24 | One machine loses power for 5 s, and then all for 4 s. |
+| 42 | One machine is paused for 20 s. |
+| 66 | A site loses power for 15 s. |
+| 96 | For 18 s, what one site sends takes 300 to 400 ms longer, and 2% is lost. |
+| 118 | That site is cut off for 42 s. |
+| 174, 180 | One machine comes back with the stores of second 58, and one with none. |
+| 196 | What the site with two anchors sends is lost, for 12 s. |
+| 224 | All disks are held to 400 operations a second, for 30 s. |
+| 242 | The machines are parted six from six, for 14 s. After 9 s of that, all lose power for 6 s. |
+| 284 | Two thirds of the smallest section leave, and their directories are deleted. One machine is cut off for 12 s meanwhile. |
+| 320 | The load ends. Once its mail has come, a site loses power for good, and every mailbox is read at every survivor. |
+
+- Delay and slow disks excuse nothing. Over 30 s pass after each outage before the next can begin, so that none excuses another's late mail.
+- The machines record the faults' times. A partition's start and end are each noted a second early.
+- Each machine keeps writing a file that it never syncs, which shows whether a power cut dropped anything.
+- The run also fails if a leaver is not let go within 75 s, a node is not ready at the end, a node exits or panics, or `send`, `recv` or `verify` breaks its promise in the table above.
+
+Not covered: all that the first run left out, the register, and revoked devices.
+
+It was rehearsed twice at 568a6521, on five busy cores, with a namespace for each machine, a quarter of the load, kills for power cuts, and no delay or slow disks.
+Both passed. With times halved, 1,565 messages took at most 18.5 s outside outages. That network split late and never merged, so the founding now waits up to 45 s for a split.
+At full length, 3,086 took at most 13.6 s, with three splits and a merge. The judge failed a copy of the first record for each of five planted errors.
