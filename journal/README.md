@@ -145,7 +145,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Attempts to collapse the network once it had budgets](collapse-attempts.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Budgets for retries](budgets.md)
-- [What a partition costs](dark-sections.md), and [proof of a cut, which makes it cheap](healing-by-destination.md), and [fewer wide questions for a slow destination](partners.md), and [turns on busy machines](busy-turns.md)
+- [What a partition costs](dark-sections.md), and [proof of a cut, which makes it cheap](healing-by-destination.md), and [fewer wide questions for a slow destination](facing.md), and [turns on busy machines](busy-turns.md)
 - [A crowd of clients](crowd.md)
 - [Statements in place of idle readers' audits](statements.md)
 - [A hot section's crew](hot-section.md)

@@ -113,7 +113,7 @@ So the questions about halved, but that run's waits did not improve.
 - The holders need not face the same census. A hostile leader gives some the census of one live key and some that of the next, whose seats have shifted by one. It can then choose nine holders that each face a liar. The liars confirm, and nobody asks wider, in any lap.
 - A holder may face two nodes, and any one's confirmation counted. So a liar could answer for an honest node that has gone.
 
-[A sound form](partners.md) is now built.
+[A sound form](facing.md) is now built.
 
 [Relaying no offer in a turn](healing-no-relayed-offer.patch) gave 1,333 questions, 1,686 ends and 12.6 s, and was not kept.
 The standbys' offers themselves are left: about 770 a second there. Each costs the destination a handshake, and perhaps a round in its leader's place.
