@@ -164,6 +164,21 @@ Whatever began it, **the nodes do not come back from that state while the load l
 Each machine now times a datagram to every other in 24 s, from before the nodes start. The first lap shows what a first packet costs, and the later ones keep the tunnels awake. The build, the workload and the checker are the same.
 A pass would not replace the failure: it would be a pass on a network without that delay.
 
+**Answer. It passed,** at 70ce26fb with seed 7, on 500 other machines. All 1,945,302 messages had receipts in time, and were read once and in order. [The report](the-climb-500-report.txt) is made from [the merged summary](the-climb-500.gz), and [the table](where-the-time-goes.md#on-500-machines) has where the time went.
+
+| | 25 machines, an earlier build | 500 | Forecast | Aim |
+|---|---|---|---|---|
+| Quiet: p50, p99 (ms) | 651, 1,070 | 843, 1,267 | 802, 1,172 | p99 of 800 |
+| Quiet: CPU (ms) and kB for a message | 30, 160 | 34, 170 | 35, 168 | A third more, at most |
+| Quiet: the median machine is busy for | 39% | 42% | 43% | 35% |
+| Busy cores: loss, healing | | 0.99, 1.39 | 1.00, 1.49 | |
+| The last receipt after the heal (s) | 3.9 | 22.1 | | 30 |
+| Largest node (MiB) | 68 | 98 | 90 | 80 |
+
+**The cause of the collapse is not shown.** On idle machines a first datagram took 29 ms, and 53 at p99, against 2 and 15 later. That is far too little, at 21 first contacts a second.
+So it was the burst of 25,000 nodes that started at once on sleeping tunnels, or that cluster's four machines with missing links, or both. The two runs differ in both, and one run of each cannot part them.
+The nodes are at fault in any case, since they stayed collapsed for five minutes. The next run should have the simulator delay or drop first contacts, from `workloads/healing-storm.json`, and mend that before it borrows machines.
+
 ## The prediction for 500 and 1,000 machines
 
 This is from [the forecast](forecast.md), fitted to the passes on 25 and 100 machines, before any larger run had passed.

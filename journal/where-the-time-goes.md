@@ -90,3 +90,36 @@ So the build is faster than the release, by a third. It is still slower than the
 p99 was 1.2 s in the waves of churn, and 1.7 s in the loss. When quiet the cores were 49% idle. The nodes took 22%, the hypervisor 12%, and the tunnels and the rest of the system 15%.
 
 **Batches now set the quiet p99, by rule.** The median machine was 51% busy, and from 45% on a receipt may take longer than 680 ms. The hypervisor's share counts as busy. So the aim of 800 ms needs fewer packets for a round, or a rule that leaves that share out. Neither has been tried.
+
+## On 500 machines
+
+**This is 500 machines of two cores, with 25,000 nodes and 6,250 messages a second: an eighth of the target, and the most that could be had.** It is [the run](the-climb.md#500-machines-with-the-network-timed) at 70ce26fb that passed. Another collapsed. The limit is counted as above, for 2,230 followed messages of the quiet stretch.
+
+| Phase | Typical (ms) | Its limit | Slowest 1% (ms) | Its limit |
+|---|---|---|---|---|
+| Sign | 12 | 5 | 96 | 5 |
+| Forward | 49 | 40 | 112 | 75 |
+| Admit | 199 | 0 | 473 | 0 |
+| Certify | 160 | 151 | 255 | 151 |
+| Fetch | 8 | 5 | 250 | 81 |
+| Record | 341 | 151 | 704 | 151 |
+| Release | 65 | 50 | 189 | 85 |
+| **Receipt** | **851** | **331** | **1,292** | **473** |
+
+| Share of the wait | Network | Sending | Computing | Wait for a CPU | Disk | Batch | Client | Keys | Handover | Retry |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Quiet, fastest 90% | 42% | 4% | 1% | 3% | 1% | **43%** | 2% | 5% | 0% | 0% |
+| Quiet, slowest 1% | 23% | 8% | 2% | 17% | 1% | **24%** | 4% | 9% | 13% | 0% |
+| Loss, slowest 1% | 7% | 7% | 1% | 4% | 0% | 15% | **28%** | 9% | 4% | **23%** |
+| Partition, slowest 1% | 1% | 1% | 0% | 3% | 0% | 6% | **46%** | 18% | 0% | 18% |
+
+| Stretch | p50 (ms) | p99 (ms) | Half of the machines had all receipts, after its end (s) | 90% | The last | Why the last tenth were last |
+|---|---|---|---|---|---|---|
+| Quiet | 843 | 1,267 | 0.8 | 1.0 | 1.4 | 36 waited for others, 13 were slow, one had more work |
+| Waves | 859 | 1,414 | 0.9 | 1.1 | 4.1 | The fault |
+| Loss, from the kill | 877 | 1,674 | 3.1 | 5.3 | 11.5 | 40 waited for others, five had the fault, four were slow, one had more work |
+| Partition, from the heal | 940 | 18,600 | 7.0 | 9.5 | 22.1 | 26 had the fault, 22 waited for others, one was full and one slow |
+
+When quiet the cores were 54% idle. The nodes computed for 12%, sent for 1% and did other work for 8%. The runner took 2%, and the tunnels and the hypervisor 22%.
+
+**Messages mostly wait, for the network and for batches.** The batches buy the room that a healing needs: [with shorter ones](the-climb.md#260-machines) p99 was worse, and the run failed. So a receipt within 800 ms on these machines needs a round that takes fewer packets.
