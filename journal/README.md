@@ -150,6 +150,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Statements in place of idle readers' audits](statements.md)
 - [A hot section's crew](hot-section.md)
 - [The choice of hops](long-paths.md)
+- [The climb to 500 machines](the-climb.md), with every run
 - [The stand-in on 25 machines](stand-in-25.md), and [where the time goes](where-the-time-goes.md)
 - [The stand-in on machines of one core, and on 100 of two](stand-in-one-core.md)
 - [Batches that follow utilization](utilization.md)

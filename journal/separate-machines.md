@@ -128,3 +128,9 @@ Not covered: all that the first run left out, the register, and revoked devices.
 It was rehearsed twice at 568a6521, on five busy cores, with a namespace for each machine, a quarter of the load, kills for power cuts, and no delay or slow disks.
 Both passed. With times halved, 1,565 messages took at most 18.5 s outside outages. That network split late and never merged, so the founding now waits up to 45 s for a split.
 At full length, 3,086 took at most 13.6 s, with three splits and a merge. The judge failed a copy of the first record for each of five planted errors.
+
+### It passed
+
+It was made once, at dbb6c12c, and every step of the plan succeeded. [The report](separate-machines-report.txt) has each rule and each fault.
+All 12,625 messages were delivered once and in order, and the longest wait outside outages was 8.6 s. The 331 complete drains lacked nothing. The chain had 38 links, with three splits and a merge, and no fork.
+All 31 power cuts dropped unsynced writes. The machines were about a tenth to a third busy, so this says nothing of overload.

@@ -176,7 +176,7 @@ A pass would not replace the failure: it would be a pass on a network without th
 | Largest node (MiB) | 68 | 98 | 90 | 80 |
 
 **The cause of the collapse is not shown.** On idle machines a first datagram took 29 ms, and 53 at p99, against 2 and 15 later. That is far too little, at 21 first contacts a second.
-So it was the burst of 25,000 nodes that started at once on sleeping tunnels, or that cluster's four machines with missing links, or both. The two runs differ in both, and one run of each cannot part them.
+So it was the burst of 25,000 nodes that started at once on sleeping tunnels, or that cluster's four machines with missing links, or both. The two runs differ in both, and one run of each cannot part them. The nodes of this one started when only half of the first lap was over, which speaks for the missing links.
 The nodes are at fault in any case, since they stayed collapsed for five minutes. The next run should have the simulator delay or drop first contacts, from `workloads/healing-storm.json`, and mend that before it borrows machines.
 
 ## The prediction for 500 and 1,000 machines
