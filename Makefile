@@ -14,7 +14,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release cross emulated quick test lint lint-python open-bugs devices interfaces simulated live unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes healing gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release cross emulated quick test clockless clocked alone lint lint-python open-bugs devices interfaces simulated live lab unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes healing gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -31,24 +31,27 @@ cross: ## Compile the program, the Go client and the examples for each platform 
 quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
 	go test -short -vet=off ./...
 
-# A large machine runs all stages at once. A small one runs the first beside each of the others in turn.
-# The stage open-bugs runs last and alone, since it starts over a hundred nodes.
-# Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
-STAGES := simulated live race typescript unit lanes lint cross
-SMALL = $(shell [ "$$(nproc)" -lt 16 ] && echo yes)
-JOBS ?= $(if $(SMALL),2,$(words $(STAGES)))
+# The stages that use a real clock run one at a time, and mostly wait. The clockless stages run beside
+# them at the lowest priority, since their results do not depend on the time that they take.
+# The stage lab runs last and alone. journal/test-tiers.md has the measurements.
+clockless: STAGES := lint cross lanes simulated
+clocked: STAGES := live open-bugs typescript unit race
+alone: STAGES := lab
+# The idle class gives way at once. A node counts only niced work as spare CPU, so both are needed.
+clockless: PRIORITY := nice -n 19 chrt --idle 0
+JOBS ?= 2
 STAGE_FLAGS := --no-print-directory --keep-going --output-sync=target
-# These use no real clock, so they cannot fail by sharing the machine with each other.
-CLOCKLESS := simulated lanes lint cross
 
-test: ## Run the linters and all tests; JOBS=1 gives each stage that uses a real clock the machine to itself
-ifeq ($(JOBS),1)
-	@$(MAKE) $(STAGE_FLAGS) --jobs=$(words $(CLOCKLESS)) $(CLOCKLESS); status=$$?; \
-	$(MAKE) $(STAGE_FLAGS) --jobs=1 $(filter-out $(CLOCKLESS),$(STAGES)) open-bugs && exit $$status
-else
-	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) $(STAGES); status=$$?; \
-	$(MAKE) $(STAGE_FLAGS) open-bugs && exit $$status
-endif
+test: clients/typescript/node_modules ## Run the linters and all tests; JOBS=1 runs nothing beside the stages that use a real clock
+	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) clockless clocked; status=$$?; $(MAKE) $(STAGE_FLAGS) alone && exit $$status
+
+# Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
+clockless clocked alone:
+	@status=0; for stage in $(STAGES); do \
+		began=$$(date +%s); \
+		if $(PRIORITY) $(MAKE) $$stage; then verdict=passed; else verdict=FAILED; status=1; fi; \
+		echo "stage $$stage $$verdict in $$(($$(date +%s) - began)) s"; \
+	done; exit $$status
 
 # A cache shared with another checkout would report findings under that one's paths.
 lint: lint-python $(GOLANGCI) clients/typescript/node_modules
@@ -68,34 +71,49 @@ lint-python: $(PYTHON_TOOLS)/bin/mypy
 $(PYTHON_TOOLS)/bin/mypy:
 	micromamba create --yes --quiet --prefix $(PYTHON_TOOLS) --override-channels --channel conda-forge ruff=$(RUFF_VERSION) mypy=$(MYPY_VERSION)
 
-# These packages fill every core, and their results do not depend on the time that they take.
-# So they get only the CPU that the other stages leave, whose tests do run against a real clock.
 SIMULATED := ./internal/lab/sim ./internal/protocol/core ./model
 LIVE := ./internal/livetest/...
+# These tests run nodes at a low priority, and measure how busy the cores are.
+LAB := ./internal/lab/bench ./internal/lab/siege
 
+# How much runs against a real clock at once. Below 8 cores, slow.BesideIfRoom also runs each heavy test alone.
+#   cores   live packages   tests in each   scripts of open-bugs
+#       2               1               2                      2
+#       8             all               4                      8
+#      32             all              16                     16
+NPROC = $(shell nproc)
+LIVE_AT_ONCE = $(shell [ $(NPROC) -lt 8 ] && echo -p 1 || echo -parallel $$(($(NPROC) / 2)))
+SCRIPTS_AT_ONCE = $(shell [ $(NPROC) -lt 16 ] && echo $(NPROC) || echo 16)
+
+# The timeout allows for two cores, of which the other stages take most.
 simulated:
-	nice -n 19 go test -timeout 2h $(SIMULATED)
+	go test -timeout 4h $(SIMULATED)
 
 live: clients/typescript/node_modules
-	go test -timeout 30m $(if $(SMALL),-p 1) $(LIVE)
+	go test -timeout 30m $(LIVE_AT_ONCE) $(LIVE)
+
+lab:
+	go test -timeout 30m -p 1 $(LAB)
 
 unit:
-	@echo go test of all packages but $(SIMULATED) $(LIVE)
-	@all=$$(go list ./...) && go test -timeout 30m $$(echo "$$all" | grep -vxF "$$(go list $(SIMULATED) $(LIVE))")
+	@echo go test of all packages but $(SIMULATED) $(LIVE) $(LAB)
+	@all=$$(go list ./...) && go test -timeout 30m $$(echo "$$all" | grep -vxF "$$(go list $(SIMULATED) $(LIVE) $(LAB))")
 
 # The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
 CONCURRENT := ./client ./quorum $(addprefix ./internal/,$(addprefix daemon/,admin api/... node rawio store transport) protocol/quota checkpoint doctor gateway genesis localnet web lab/dedup lab/process)
 
-# The detector itself can crash under testing/synctest (golang/go#78156). That is no verdict, so it alone is run again.
-RACE := go test -race -timeout 30m $(CONCURRENT)
+# The detector itself can crash under testing/synctest (golang/go#78156). That is no verdict, so such packages run again.
+# CRASHED names them from the log, and fails if anything else went wrong.
+RACE := go test -race -timeout 1h
+CRASHED := awk '/ThreadSanitizer: CHECK failed/ { crashed = 1 } /--- FAIL|DATA RACE|^panic|^fatal error/ { other = 1 } \
+	/^FAIL\t/ { if (crashed) { print $$2; found = 1 } else other = 1; crashed = 0 } END { exit other || !found }'
 
 race: ## Run the tests of concurrent code under the race detector, which needs a C compiler
-	mkdir -p bin; $(RACE) > bin/race.log 2>&1; status=$$?; cat bin/race.log; \
-	if grep -q 'ThreadSanitizer: CHECK failed' bin/race.log && ! grep -qE -e '--- FAIL|DATA RACE|^panic' bin/race.log; \
-	then $(RACE); else exit $$status; fi
+	mkdir -p bin; $(RACE) $(CONCURRENT) > bin/race.log 2>&1; status=$$?; cat bin/race.log; \
+	if crashed=$$($(CRASHED) bin/race.log); then $(RACE) $$crashed; else exit $$status; fi
 
 lanes:
-	go test -race -timeout 30m -run Lanes ./internal/lab/sim
+	go test -race -timeout 4h -run Lanes ./internal/lab/sim
 
 typescript: build clients/typescript/node_modules
 	cd clients/typescript && npm test
@@ -104,7 +122,7 @@ open-bugs: clients/typescript/node_modules browser/node_modules ## Show the open
 	(PATH="$$PATH:/usr/sbin"; for tool in tc strace openssl "$${CHROMIUM:-chromium}"; do command -v "$$tool" || exit; done) || \
 		$(SUDO) sh -c 'apt-get update && apt-get install -y iproute2 strace openssl chromium'
 	cd clients/typescript && npm run build
-	go test -count=1 -timeout 3h ./internal/livetest/openbugs -scripts $(if $(SMALL),2,16) $(if $(ONLY),-v -run 'OpenBugs/^($(ONLY))$$') $(if $(CONTROL),-control)
+	go test -count=1 -timeout 3h ./internal/livetest/openbugs -scripts $(SCRIPTS_AT_ONCE) $(if $(ONLY),-v -run 'OpenBugs/^($(ONLY))$$') $(if $(CONTROL),-control)
 
 emulated: ## Send and read as Windows under Wine, and as 32-bit ARM under QEMU, which it installs on Debian; ONLY=Windows or ARM picks one
 	(command -v wine && command -v qemu-arm) || $(SUDO) sh -c 'apt-get update && apt-get install -y --no-install-recommends wine wine64 qemu-user'

@@ -384,3 +384,35 @@ func TestALeapCrossesSplitsAndMerges(t *testing.T) {
 		}
 	})
 }
+
+// signedLeap returns a leap from the verifier's old key to any other, on the word of hostile anchors.
+func (a *absence) signedLeap(key chain.Trusted) *chain.Leap {
+	leap := a.leap()
+	leap.Key = *key.Key
+	for i, in := range leap.Inclusions {
+		secret, pasts := a.b.Secret(in.Key), [][]quorum.Hash{in.Past}
+		leap.Inclusions[i] = chain.SignRoot(a.b.Network, secret, a.b.Now, []chain.Ref{key.Ref}, pasts)[0]
+	}
+	return leap
+}
+
+func TestALeapGoesOnlyFromExpiredKeysToALaterLiveOne(t *testing.T) {
+	for name, change := range map[string]func(a *absence, key *chain.Key){
+		"to an expired key":        func(a *absence, key *chain.Key) { key.Birth = a.old.Birth.Add(time.Hour) },
+		"to an earlier generation": func(a *absence, key *chain.Key) { key.Generation = a.old.Generation },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAbsence(newBuilder(), 40)
+			key := *a.key.Key
+			change(a, &key)
+			a.offer(t, a.signedLeap(chain.Trusted{Key: &key, Ref: key.Ref(a.b.Network)}), "needs links")
+			a.stays(t)
+		})
+	}
+	t.Run("from a live key", func(t *testing.T) {
+		a := newAbsence(newBuilder(), 3)
+		leap, _ := a.b.Prover().ProveLeap(a.b.Now, a.key, []chain.Ref{a.old.Ref}, a.b.Inclusions(a.b.Prover(), a.key.Ref))
+		a.offer(t, leap, "needs links")
+		a.stays(t)
+	})
+}

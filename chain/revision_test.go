@@ -2,12 +2,14 @@ package chain_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // The rules of succession are told in internal/vectors. These tests are of what is kept, and where.
@@ -115,5 +117,41 @@ func TestACheckpointUnderARivalCountsOnlyIfItsAnchorsDo(t *testing.T) {
 	}
 	if stolen := thief.Checkpoint(key); stolen.Relabeled(n, now) != stolen {
 		t.Error("other anchors' word was relabeled")
+	}
+}
+
+func TestADraftSaysWhoseSignaturesItLacks(t *testing.T) {
+	b := newBuilder()
+	old, draft := b.Network.Latest().Offline, b.Draft(b.NewOfflineKeys)
+	for _, c := range []struct {
+		signer       quorum.PublicKey
+		ofOld, ofNew int
+	}{{old[0], 1, 2}, {old[0], 1, 2}, {draft.Offline[0], 1, 1}, {old[1], 0, 1}, {draft.Offline[2], 0, 0}} {
+		ofOld, ofNew, err := b.Network.Lacking(b.Endorse(draft, c.signer))
+		if err != nil || ofOld != c.ofOld || ofNew != c.ofNew {
+			t.Errorf("it lacks %d old and %d new (%v), want %d and %d", ofOld, ofNew, err, c.ofOld, c.ofNew)
+		}
+		if _, err := b.Network.Revise(draft); (err == nil) != (ofOld+ofNew == 0) {
+			t.Errorf("it lacks %d old and %d new, and the verdict is %v", ofOld, ofNew, err)
+		}
+	}
+}
+
+func TestACheckpointCountsForAsLongAsItsAnchorsDo(t *testing.T) {
+	b := newBuilder()
+	checkpoint, first := b.Checkpoint(b.Genesis().Ref), b.Network.Latest().Anchors
+	b.Revise()
+	if err := checkpoint.Renewed(b.Network, b.Now).Check(b.Network, b.Now); err != nil {
+		t.Errorf("a revision that keeps the anchors voids their checkpoint: %v", err)
+	}
+	if departed := b.Network.DepartedAnchors(); departed != nil {
+		t.Errorf("%d anchors have departed", len(departed))
+	}
+	b.Revise(b.NewAnchors, func(t *chain.Terms) { t.Anchors[0] = first[0] })
+	if checkpoint.Renewed(b.Network, b.Now).Check(b.Network, b.Now) == nil {
+		t.Error("a checkpoint outlasts its anchors")
+	}
+	if departed := b.Network.DepartedAnchors(); !slices.Equal(departed, first[1:]) {
+		t.Errorf("the departed anchors are %v, want %v", departed, first[1:])
 	}
 }

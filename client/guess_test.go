@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/mail"
@@ -144,6 +147,46 @@ func TestAGuessThatHasArrivedIsNotLifted(t *testing.T) {
 		w.arrives(w.send(c, "1"))
 		w.rawMailboxHas("1", "2")
 	})
+}
+
+// The sender's section gets all new members just as its client asks whether a refused guess has arrived.
+func TestALiftFollowsItsSection(t *testing.T) {
+	for name, gone := range map[string]bool{"FormerMembersRefuse": false, "FormerMembersAreGone": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				earlier := w.fromAFastClock("1")
+				w.do(func() { earlier.delivered++ })
+				former := w.members(alice())
+				var moved sync.Once
+				move := func() {
+					w.grow(func(b *chaintest.Builder) {
+						for range seats {
+							b.Change(b.Head(client.IdentityOf(alice()).Address()))
+						}
+						for _, n := range former {
+							n.dead = gone
+						}
+					})
+				}
+				for _, n := range former {
+					refuse := func(request call.Request, emit func(call.Event), honest func(call.Request, func(call.Event))) {
+						if r, ok := request.(call.Receipt); !ok || r.Absent == 0 {
+							honest(request, emit)
+							return
+						}
+						moved.Do(move)
+						emit(call.Refused{Reason: mail.ErrElsewhere})
+					}
+					w.do(func() { n.conduct = refuse })
+				}
+				w.delivered(w.send(w.connected(client.Config{Secret: alice(), Raw: true}), "2"), 30*time.Second)
+				if slices.ContainsFunc(w.members(alice()), func(n *node) bool { return slices.Contains(former, n) }) {
+					w.Error("the section still has a former member")
+				}
+				w.rawMailboxHas("1", "2")
+			})
+		})
+	}
 }
 
 // repeat has a new client of alice's repeat a letter to bob.

@@ -101,3 +101,23 @@ func TestAClientThatIsOutranked(t *testing.T) {
 		})
 	})
 }
+
+// No rank is in the way here, so only the client's history says that it must wait.
+func TestAClientThatStartsWaitsForMailThatAnEarlierOneLeftAccepted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		stream := mail.Stream{Sender: alice().Public(), Recipient: client.IdentityOf(bob()).Address()}
+		message, _ := mail.NewMessage(w.chain.Network, alice(), stream, mail.Position{}, []byte("1"))
+		message.SetRank(w.chain.Network, alice(), mail.RankAt(time.Now().Add(-time.Minute)))
+		var earlier *box
+		w.do(func() { earlier, _ = w.record([]mail.Message{message}) })
+		time.AfterFunc(10*time.Second, func() { w.do(func() { earlier.delivered++ }) })
+		c := w.connected(client.Config{Secret: alice(), Raw: true, Hold: true}) // so it asks, and does not guess
+		for _, to := range []client.Identity{{1}, client.IdentityOf(bob())} {   // The first question brings the history.
+			sending, err := c.Send(w.Context(), to, []byte("2"))
+			w.must(err)
+			sending.Release()
+			w.delivered(sending, time.Minute)
+		}
+		w.rawMailboxHas("1", "2")
+	})
+}

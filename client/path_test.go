@@ -238,9 +238,13 @@ func TestNewMailCannotBePassedOffAsAnotherStreams(t *testing.T) {
 	})
 }
 
-// An application that acknowledges all that it reads would undo its own rule. The fake members serve rules, as no honest one does.
+// An application that acknowledges all that it reads would undo its own rule.
+// The members here serve rules, as no honest one does.
 func TestAMemberCannotPassARuleOffAsMail(t *testing.T) {
 	inWorld(t, func(w *world) {
+		for _, n := range w.members(bob()) {
+			w.do(func() { n.servesRules = true })
+		}
 		reader := w.open(client.Config{Secret: bob()})
 		if err := reader.Allow(w.within(time.Minute), client.IdentityOf(alice())); err != nil {
 			w.Fatal(err)

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // readersOnOneTransport returns connected clients of bob's.
@@ -62,6 +64,38 @@ func TestReadingsShareASlowLine(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The clients of a gateway start together, and each fetches the same proofs of a section with some history.
+func TestManyClientsStartOnASlowLineWithLittleWaste(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it checks thousands of links")
+	}
+	const clients, letters, links = 30, 2, 120
+	inWorld(t, func(w *world) {
+		w.grow(func(b *chaintest.Builder) {
+			for range links {
+				b.Change(b.Head(client.IdentityOf(bob()).Address()))
+			}
+		})
+		slow := &line{kbits: 512}
+		w.sendLarge(w.open(client.Config{Secret: alice()}), letters)
+		w.through(func(string) (_, _ *line) { return new(line), slow })
+		config := client.Config{
+			Network: w.chain.Network, Transport: client.TransportOver(w), Secret: bob(), Reader: client.Onlooker,
+		}
+		began := time.Now()
+		var all sync.WaitGroup
+		for range clients {
+			c, err := client.Open(config)
+			w.must(err)
+			w.Cleanup(func() { _ = c.Close() })
+			all.Go(func() { w.readsInTime(c, "follow", letters, 10*time.Minute) })
+		}
+		all.Wait()
+		took, needed := time.Since(began), slow.needs(clients*letters*largeLetter)
+		knownbug.Expect(w, "HG99", "it took", knownbug.If(took > needed*3/2, "it took %v, for %v of mail", took, needed))
+	})
 }
 
 // Four streams make pages of the largest size, which take over 15 s.

@@ -1,4 +1,4 @@
-// Package docs_test checks that links to and from the documents resolve.
+// Package docs_test checks that the manual stays short, and that links to and from it resolve.
 package docs_test
 
 import (

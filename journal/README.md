@@ -4,6 +4,45 @@ One file for each key decision: the problem and how we knew, the options with th
 what failed, and the wrong guesses. Figures are measured unless they are marked as quoted or calculated. [The glossary](../docs/glossary.md) defines the terms of the design, and [words.md](words.md) the older ones.
 These notes are history, so a file, flag or test that one names may have gone since. [docs/](../docs) says what is true now.
 
+## Start here: twenty decisions
+
+Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order. [The full list](#the-aim) follows them.
+
+**What is judged**
+
+1. [The main job](main-job.md) is the wait for a verified receipt, at p99 and under churn. The CPU for a message comes second.
+
+**How a distant section is trusted**
+
+2. [A section signs by a certificate that names its signers](certificates.md), and has no threshold key. A handover then generates no key, and a fork names its culprits.
+3. [A quorum's signatures are summed into one](joint-certificates.md), which saved about 30% of the CPU.
+4. [Keys expire after six hours](long-range-attacks.md), and live keys must confirm where a chain ends. That is the defence against former members who kept their secrets.
+5. [A section agrees on a table of the keys that it trusts](table-of-keys.md), so it walks each chain once, and not once for each member and client.
+6. [A stale section leaps over a long chain](leaps.md) on the anchors' word and a trail, because walking 400 links made receipts take over a minute.
+7. [A place in the network costs an IPv4 address](tickets.md), and is drawn at random. That replaced proof of work.
+
+**How a section changes**
+
+8. [Consensus chooses only a key's successor](agreement.md), by Tendermint at a single height.
+9. [Each link names the state with which the next key starts](closing-state.md), so a newcomer fetches that from anyone and checks only hashes.
+10. [A merge takes four links](merging.md), and only the side that needs it ever waits. In the first design both sides did.
+11. [A section that has restarted asks its neighbours whether it was restored from backups](restored-sections.md), and no timer ends that wait.
+12. [A stopped section waits for the operators' order](rescue.md), unless the network has chosen [the register](register.md), which depends on the anchors instead.
+
+**How a message travels**
+
+13. [Messages need no consensus](messages-without-consensus.md). The sender orders them, and a quorum signs that they are on disk.
+14. [A message is relayed once, and its certificate and receipt go direct](message-path.md). There is one kind of retry.
+15. [The voters check the order of a sender's clients](guesses.md) inside the round that certifies, which took a receipt from seven round trips to five.
+16. [Every retry draws on a budget](budgets.md) that only needed retries refill, since retries had kept an overload going.
+17. [Only proof of a cut excuses a member from retrying](healing-by-destination.md), so a partition is cheap and a hostile leader still cannot keep mail back.
+
+**How we know that it works, and where it does not**
+
+18. [The simulator runs the production code](simulator.md) of nodes and [of clients](client-state-machine.md), so every failure replays from its seed.
+19. [Some faults cannot be fixed](impossible.md), because two histories look the same to the program. Each such argument was attacked again before it was believed.
+20. [Scale is judged on separate machines](the-climb.md). The simulator has passed builds that failed there, and on 500 machines two runs passed, one was late and one [collapsed](late-mail-on-crowded-machines.md).
+
 ## The aim
 
 - [The main job, and its target](main-job.md)
@@ -23,7 +62,8 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Keeping founders out of plain sums](founders-sums.md)
 - [Old keys, and a verifier that they cannot fool](long-range-attacks.md)
 - [How links travel](proofs.md)
-- [Links from live keys need no trail](following.md)
+- [Links from live keys need no trail](following.md), since undone
+- [New keys, off the path of mail](keys-with-mail.md)
 - [What a node pays for many sections](many-sections.md)
 - [The table of keys, and who walks a chain](table-of-keys.md)
 - [Leaping over a long chain](leaps.md), and [a review of that and of guesses](review-of-guesses-and-leaps.md)
@@ -70,6 +110,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [A silent third](silence.md)
 - [Asking the fastest quorum first, and how long to batch](quorum-first.md)
 - [A busy section](throughput.md)
+- [Spacing a coordinator's rounds](spacing.md)
 - [One hub for a section](hubs.md)
 - [Overload, and why it did not end by itself](overload.md)
 - [Whose mail fills the outboxes](allowance.md)
@@ -116,6 +157,7 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [The gateway's log of keys](gateway-keys.md)
 - [One file for a gateway's state](gateway-state.md)
 - [A gateway for services](gateway-services.md)
+- [One record for each sent message](sent-records.md)
 - [A work queue](work-queue.md)
 - [Partners: names, and one message to many](partners.md)
 - [Two applications from the guide alone](from-the-guide.md)
@@ -145,22 +187,26 @@ These notes are history, so a file, flag or test that one names may have gone si
 - [Attempts to collapse the network once it had budgets](collapse-attempts.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Budgets for retries](budgets.md)
+- [The searches after a partition](shared-search.md)
 - [What a partition costs](dark-sections.md), and [proof of a cut, which makes it cheap](healing-by-destination.md), and [fewer wide questions for a slow destination](facing.md), and [turns on busy machines](busy-turns.md)
 - [A crowd of clients](crowd.md)
 - [Statements in place of idle readers' audits](statements.md)
+- [Idle clients in an overload](idle-clients.md)
 - [A hot section's crew](hot-section.md)
 - [The choice of hops](long-paths.md)
 - [The climb to 500 machines](the-climb.md), with every run
+- [Late mail on crowded machines](late-mail-on-crowded-machines.md)
 - [The stand-in on 25 machines](stand-in-25.md), and [where the time goes](where-the-time-goes.md)
 - [The stand-in on machines of one core, and on 100 of two](stand-in-one-core.md)
 - [Batches that follow utilization](utilization.md)
 - [A waiting client backs off on a signed word](busy-word.md)
 - [Attackers, and what they broke](attackers.md)
 - [The tiers of tests](test-tiers.md)
+- [Why planted bugs survived](planted-bugs.md)
 - [Runs of the tests, and tests that were replaced](test-runs.md)
 - [Tests that failed by chance](failures-by-chance.md)
-- [The checks after the last fixes](last-checks.md)
-- [One sweep for both clients and the gateway](sweep.md), and [independent checks since 252d2197](independent-checks.md)
+- [The checks after the last fixes](last-checks.md), and [what the reviews of the fixes left over](review-of-fixes.md)
+- [One sweep for both clients and the gateway](sweep.md), and [independent checks since 252d2197](independent-checks.md), and [a review of changed tests](changed-tests.md)
 - [The promises at aae01a19](promises-at-aae01a19.md)
 - [The checks of the promises, run by run](audits.md)
 - [One checker for all runs on real processes](one-checker.md), and [the promises with their bugs](promises-and-their-bugs.md)

@@ -1,6 +1,6 @@
 # What cannot be fixed
 
-**Decision.** Fifteen faults are limits. Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
+**Decision.** Fifteen faults that lose mail or answer wrongly are limits, and so are [ten that make it wait or refuse it](#waits-and-refusals). Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
 
 ## The problem
 
@@ -126,6 +126,76 @@ What is left of [WA54](bugs/WA54.md) has the same cause: a gateway that cannot w
 | Find the pipe's writer in `/proc`, and ask for its exit status | It may be gone before `send` starts, or be behind `ssh` or `cat`. |
 | Refuse a last line without a newline | Ordinary files lack one. A writer that dies between two lines, or within a whole message, still passes. |
 | Offer that as a flag | It was [built](impossible-whole-lines.patch), and left out: whoever knows of the danger can write to a file first, which covers all three cases. |
+
+## Waits and refusals
+
+These ten lose no mail and give no wrong answer. They were listed as open bugs until their arguments had been challenged by someone who had not written them. For five of them, the bug's file has the ideas that failed.
+
+| Limit | Why no fix exists | What ends it |
+|---|---|---|
+| [KN11](bugs/KN11.md), over a third lost for good | The lost may be only cut off, and signing with liars ([K3](bugs/K3.md)). | A rescue, or the register |
+| [K26](bugs/K26.md), an outage that outlasts a key | The section that returns looks like leavers with its old secrets. | A rescue, or the register |
+| [BJ5](bugs/BJ5.md), absent founders | A first start looks like a start from a copy. | `--without`, or a rescue |
+| [RM2](bugs/RM2.md), a flood of streams | Identities are free, and a head must be kept for 48 hours. | Time, or more disk |
+| [LA2](bugs/LA2.md), a leader that favours accomplices | It looks like an honest leader with hostile destinations. | Nothing. Mail is still in time. |
+
+The other five were challenged later, on paper.
+
+**[K24](bugs/K24.md).** Eight of 25 are hostile, and a ninth has crashed.
+
+| Idea | Why it fails |
+|---|---|
+| A quorum of 16 | Two of those share seven members, who may all be hostile. |
+| Go on with 16 once the nine have been silent for long | Nine honest members that are cut off look the same. They and the eight liars are a quorum. |
+| Let reserves or neighbours vote in place of the silent | That is a larger section, which has the same limit at its own third. |
+| Evict the hostile beforehand | They can behave well until the crash. |
+
+**[K27](bugs/K27.md).** A newcomer's file has no successor. Or it has one, which thieves of the retired anchors' keys keep back.
+
+| Idea | Why it fails |
+|---|---|
+| Let the anchors extend the file | So can the thieves. |
+| Ask live sections for the latest revision | The newcomer knows which keys are live only from the anchors. |
+| Fetch a fresh file from a web site | That is a renewal, by a new party that everyone must trust. |
+| Start with a warning | In the second history the newcomer then takes forged mail. |
+
+**[KN12](bugs/KN12.md).** Each of n random keys was deleted or never used, by a coin. A gateway with no state must read those n bits back from its log.
+
+| Idea | Why it fails |
+|---|---|
+| Keep a short hash of each deleted key | That divides the room by a constant, and refuses some new keys as used. |
+| Put a date in each key, and refuse old ones | Callers choose their keys, and those of the last release have no date. Keys that count up already take no room. |
+| Ask the recipient | It keeps no keys, and may have lost its state too. |
+
+**[RC2](bugs/RC2.md).** An outage lasts so long that its backlog is over 30 s of work.
+
+| Idea | Why it fails |
+|---|---|
+| Check and store the mail during the outage | A sender that is cut off has reached no node. Its bytes must all cross afterwards. |
+| One signature for a whole backlog | Batches do that for a stream. Each message must still be hashed and stored at its destination. |
+| Refuse mail beyond 30 s of work | It arrives no sooner, and its sender keeps it either way. |
+
+**[DK7](bugs/DK7.md).** Three anchors restart beside a silent fourth. It is dead and never signed, or it is the last to remember a ticket.
+
+| Idea | Why it fails |
+|---|---|
+| Ask the sections which tickets they have admitted | A holder can keep its ticket back until it has the second. |
+| Wait for the fourth | One dead anchor and a power cut would then stop all joining for good. |
+| Wait out a ticket's life | Nobody could join for a week after such a power cut, and seated nodes could not renew their tickets. |
+| Start from the disks if they look intact | An old disk looks so too. |
+
+### Arguments that do not yet close their bugs
+
+| Bug | What its argument leaves out |
+|---|---|
+| [HG74](bugs/HG74.md) | It shows only that the section must choose. It waits to be safe from a restore of all its disks, which is outside the assumptions, and so stops after a power cut, which is inside them. |
+| [BJ6](bugs/BJ6.md) | One dead member beside lost disks |
+| [DK5](bugs/DK5.md) | Reading, which needs no room |
+| [DX4](bugs/DX4.md) | Senders that the recipient knows, whose room a hostile member can fill |
+| [K30](bugs/K30.md) | A queue of refused addresses would turn the refusal into a wait. |
+| [EX2](bugs/EX2.md) | A state that holds both records |
+| [RB9](bugs/RB9.md) | The sender's signed word that it has had the receipt |
+| [HG86](bugs/HG86.md), [HG89](bugs/HG89.md), [HG57](bugs/HG57.md) | Nobody has challenged them. |
 
 ## Not a fault
 

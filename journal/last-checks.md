@@ -1,6 +1,42 @@
 # The checks after the last fixes
 
-These ran once each, at the same time on one machine of 32 cores, on the programs of 4b2c5a9b.
+## At e448849d
+
+These ran side by side on one machine of 32 cores, with six or eight cores each, and the simulator on the rest. **No check found lost mail or a wrong answer, but three found late mail.**
+The lists of promises, the scenarios and the checkers were [reviewed independently](changed-tests.md).
+
+| Check | Outcome |
+|---|---|
+| [The stand-in on 500 machines](the-climb.md#500-machines-with-a-narrower-backlog) | Passed. |
+| `make audit` | Passed: 5,354 of 5,354. |
+| `make outsider` | **Failed.** Seven runs of eight passed. In `sections` a receipt took 32.9 s, in a merge with kills and power cuts, on cores that were 73% busy. All eight had passed at 5a82eade on a quieter machine. 16816792 missed in the same run, with 36.1 s, on an overloaded one. |
+| `make record` | **Failed** in one scenario. In `TestHistoriesOfRevocableDevicesKeepThePromises/go-first` three receipts took up to 32.6 s. It was not traced. `TestUpKeepsItsMailHoweverItIsStopped` hung, since it had been started with SIGHUP ignored, and passed without that. |
+| `make everyday` | **Failed** in two schedules of 31. In `hasty-upgrade` and `backups` the gateway's receipts took up to 37 and 41 s, as in [EV2](bugs/EV2.md). The same two had failed at e5838df9. With twelve cores to themselves both passed. |
+| `make healing` | Its first node did not start, beside the other checks. Each in a network namespace of its own, all six scripts passed. |
+| `make browser` | Passed, at 5a82eade. |
+| 3,000 fresh seeds, from 420001 | 2,995 passed, one needed dead nodes raised, and **4 failed**. Seeds 420255 and 421076 have late mail, and 420787 and 422461 repeat a link. None was traced. |
+| The scripts of the 87 bugs that were shown at 626e01b6 | 75 are right as they stand. LO18, WA24 and HG23 are right once their reader has `--confirm-all`. [HG11](bugs/HG11.md)'s mail now waits for a rescue, by design. Eight gave no verdict: WA8, WA12, WA16, HG6 and HG12 lacked `nft`, HG20 had no browser, WA11 expects a confirmation to a stranger, and HG14's full disk does no harm. |
+| `make mutants` | [781 of 894 were tried,](planted-bugs.md) and caught. |
+
+`make workloads`, `collapse`, `tipping`, `flat`, `full-disks`, `lifetimes` and `fuzz` were not run.
+
+Earlier runs of `outsider` on overloaded cores found [CU1](bugs/CU1.md), [a fault in a new rule for load](late-mail-on-crowded-machines.md#the-first-version-broke-p4), and one in the checker's ending. In one more run, a probe of the API got no answer in time.
+
+### Beside 252d2197
+
+`steady.json` ran for 120 s on 32 quiet cores, by turns and with new seeds. Every run passed its checks.
+
+| | 252d2197 | e448849d | Aim |
+|---|---|---|---|
+| p50 (ms) | 644, 650, 664 | 478, 483, 483 | |
+| p99 (ms) | 1,372, 949, 1,038 | 523, 523, 523 | 500, and at most 530 |
+| p99 of the first 10 s (ms) | 2,084, 1,577, 1,358 | 560, 1,038, 638 | 550 |
+| CPU for a message (ms) | 53.5, 48.4, 50.5 | 34.1, 34.2, 35.9 | 22 |
+| Largest node (MiB) | 58, 57, 55 | 58, 59, 60 | 64 |
+
+## At 4b2c5a9b
+
+These ran once each, at the same time on one machine of 32 cores.
 
 | Check | Outcome |
 |---|---|

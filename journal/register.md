@@ -82,6 +82,14 @@ The first run with the register failed, because the lab's checker left a key's `
 
 Without the register, `lanternet-lab sim` gave the same trace as before for ten seeds, and for two of `--turmoil`. With `--register`, seeds 61 to 110 pass. Its draw has liars and old-key attackers, but no revision.
 
+### The simulator's deadline
+
+At first the outage of one anchor restarted every message's 30 s, and too few anchors stopped the time of every section. So the check could not see mail wait for anchors that it did not need. It now excuses only a section whose key has expired, or that has no quorum of unsealed members, and only while too few anchors are at work (`TestTheAnchorsExcuseOnlyASectionThatNeedsThem`).
+
+Seed 94033 at 5d8dbc8e failed by the checker's fault. It waited for a refounding, and 6 ms after the link demanded that every anchor had the new key. Anchors and neighbours now have P4's 30 s for that. The seed then passes at that commit, and `TestTheRegisterRefounds/FarFromTheAnchors` is its script.
+
+Of 50 fresh seeds, two then failed. One is [HG74](bugs/HG74.md), which the wide deadline would have excused for want of anchors. In 95071 the faults ended while a restarted section waited for dead members. The checker waited for a refounding only if a quorum was lost, and so took the key's expiry for a fault. It now waits in both cases (`TestTheRegisterRefounds/RestartBesideTheDeadAsTheRunEnds`).
+
 ## What the search found
 
 | Claim | Holds while | One beyond |

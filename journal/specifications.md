@@ -37,3 +37,17 @@ TypeScript client and the checkers cite them.
 
 **What is not shown.** The TypeScript client and `tools/outsider` were written from the long pages. Nobody has yet written a
 client from the short ones.
+
+## The second cut
+
+The features since 252d2197 had brought the manual from 40,100 words to 47,900. `go test ./docs` now holds it under 40,000, and the README within 1,200.
+That count has the top-level pages and `docs/`. It leaves out the READMEs of `model`, `workloads`, `testdata/vectors`, `tools/outsider` and the TypeScript client, which have about 8,300 words.
+
+| Page | Words before | After | What went |
+|---|---|---|---|
+| peer-protocol.md | 7,585 | 3,500 | Tables of message names, tuning, and the encodings that only nodes use. The comments of `internal/protocol` had them already. The invariants stayed. |
+| CHANGELOG.md | 3,005 | 1,700 | Changes that ask nothing of a user |
+| README.md | 2,154 | 1,100 | The open bugs that lose no mail, which are now linked by kind |
+| The other user pages | | | What `--help` and `openapi.yaml` say |
+
+protocol.md and api.md lost under 2%, since a second client needs nearly every sentence. The price is that a second *node* can no longer be written from the peer protocol's page.

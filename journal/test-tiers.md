@@ -60,3 +60,36 @@ By these figures CI takes about 13 minutes, and not the ten that were wanted. Th
 | Run `TestFiles` (38 s) beside the other live tests. | It must stop a sender in the middle of a file, which a starved test can miss. |
 | Give `section down` (54 s) a fresh network. | It would no longer meet nodes that had been restarted many times. |
 | A higher `GOGC` in place of the ballast. | Memory would grow in proportion to what 32 worlds hold. |
+
+## Eight cores
+
+**The problem.** CI moved to 8 cores, with a limit of 90 minutes. Below 16 cores every heavy test ran alone, and `open-bugs` ran two scripts at once. `internal/livetest` alone took 1,235 s. The scripts take 3,900 s in turn, so 32 minutes by twos (calculated). Both left most cores idle.
+
+Each figure is one run on 8 cores, beside the simulator in the idle class. Other work took up to half of the cores, and the hypervisor withheld up to half, so a quiet machine is faster.
+
+| Stage | At once | Time | CPU (minutes) | Result |
+|---|---|---|---|---|
+| `live` | all packages, 4 tests in each | 648 s | 27 | Passed. |
+| `open-bugs` | 8 scripts | 505 s | about 16 | Passed. |
+| `typescript` | as before | 167 s | 11 | Passed. |
+| `unit`, with the lab's packages | as before | 463 s | 22 | One test of `internal/lab/bench` failed. |
+| `race` | as before | 1,058 s, with a cold build cache | 46 | Passed. |
+
+The whole machine never held over 17 GiB.
+
+**The choice.** These stages use 2 to 4 cores on average, and take over half an hour in turn. So the clockless stages run beside them again, at the lowest priority. The stages that use a real clock still never meet each other, as they did in the run that failed at f5a9cfc6. `JOBS=1` keeps the order without any overlap, for a host that withholds most of a busy guest's cores. No test left CI, and no test's limit changed.
+
+The tests of `client` and `internal/gateway` mostly run in turn, and end `unit` and `race`. The gateway's histories now run on a quarter of the cores, since an eighth is one core.
+
+**The failure.** `TestMachinesOfTheirOwnPayForPacketsAndCanBeStrained` saw syncs of 132 ms, where it allows 100. The lab pins its nodes to cores at nice 10, and the tests of other packages filled those cores. The test also checks that a starved core is busy, which would always hold beside the simulator. So the stage `lab` runs last and alone.
+
+**Two traps.**
+
+- A node counts only niced time as spare CPU. Linux books the idle class as user time, so beside `chrt --idle` alone the nodes see a full machine. The runs above had that handicap. The Makefile adds `nice`.
+- With Linux's autogroups, a priority counts only within one session. So both groups of stages must start from the same `make`.
+
+| Option | Why not |
+|---|---|
+| Move the heaviest simulations to a target for large machines. | They fit into the CPU that the other stages leave. |
+| A semaphore in `BesideIfRoom`. | A test that waits for it holds one of the slots of `-parallel`, which the holder's subtests may need. |
+| Go's default of one test for each core. | Not tried. `TestApplications` alone takes 377 s, so it could save at most four minutes. |

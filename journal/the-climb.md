@@ -179,6 +179,42 @@ A pass would not replace the failure: it would be a pass on a network without th
 So it was the burst of 25,000 nodes that started at once on sleeping tunnels, or that cluster's four machines with missing links, or both. The two runs differ in both, and one run of each cannot part them. The nodes of this one started when only half of the first lap was over, which speaks for the missing links.
 The nodes are at fault in any case, since they stayed collapsed for five minutes. The next run should have the simulator delay or drop first contacts, from `workloads/healing-storm.json`, and mend that before it borrows machines.
 
+## The largest run, with late mail counted as a lag
+
+**Question.** The simulator now collapses as the 500 machines did, and [recovers with two changes](late-mail-on-crowded-machines.md). Does the stand-in pass at its full size, or at the most that can be had?
+The simulator holds no more than 256 machines, and has no tunnels that sleep.
+
+**Answer. It failed, and did not collapse.** 1,000 machines were refused, so this had 500, with the nodes of 4004c97e, seed 7, and nothing to keep the tunnels awake.
+Of 1,945,302 messages 424 had late receipts, and 213 had none when the run ended. Every message with a receipt was read once and in order. [The report](the-climb-500-slow-report.txt) is made from [the merged summary](the-climb-500-slow.gz).
+
+| | The collapse | The pass | This run |
+|---|---|---|---|
+| Cores that the hypervisor withheld, of 1,000, when quiet | 105 | 67 | 150 |
+| Quiet: CPU for a message (ms); the median machine is busy for | Collapsed | 34; 42% | 45; 61% |
+| Takeovers a second at 50 s, and at 90 s | 9,045; 13,793 | 1; 3 | 337; 16 |
+
+These were the slowest machines so far, and a tenth of them lost over a third of their time to the hypervisor. The searches began at second 40, as in the collapse, and died down by second 80.
+
+All but two of the late messages came from four hosts, whose sections sent next to nothing from about 265 s to 325 s. That is when the evictions after the loss fell due. The messages without a receipt belong to sections that stalled in the last 15 s.
+The nodes' logs were not kept, and **the cause is not shown.** That build took a section's own stall for an overload, which [also slowed small networks](late-mail-on-crowded-machines.md#the-first-version-broke-p4).
+
+## 500 machines, with a narrower backlog
+
+**Question.** Late mail now counts only in a section that serves, and only if it is accepted mail for several others. Does the network still not collapse, and do sections still stall? This run keeps the nodes' logs.
+
+**Answer. It passed,** at e448849d with seed 7, on 500 other machines, and with nothing to keep the tunnels awake. All 1,945,302 messages had receipts in time, and were read once and in order. [The report](the-climb-500-final-report.txt) is made from [the merged summary](the-climb-500-final.gz).
+
+| | The earlier pass | The failed run | This one | Aim |
+|---|---|---|---|---|
+| Cores that the hypervisor withheld, when quiet | 67 | 150 | 47 | |
+| Quiet: p50, p99 (ms) | 843, 1,267 | 1,008, 4,099 | 834, 1,242 | p99 of 800 |
+| Quiet: CPU (ms) and kB for a message | 34, 170 | 45, 177 | 36, 169 | A third over 30 and 160 |
+| Quiet: the median machine is busy for | 42% | 61% | 44% | 35% |
+| The last receipt after the heal (s) | 22.1 | Over 52 | 19.6 | 30 |
+| Largest node (MiB) | 98 | 128 | 88 | 80 |
+
+**It does not show that the stalls are mended.** These machines were as quick as those of the earlier pass, and few were busy enough for the new rule to act. Nor was there a slow start, so only the simulator shows that this build recovers from one.
+
 ## The prediction for 500 and 1,000 machines
 
 This is from [the forecast](forecast.md), fitted to the passes on 25 and 100 machines, before any larger run had passed.

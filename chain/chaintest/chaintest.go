@@ -26,6 +26,7 @@ type Config struct {
 	Params   chain.Params  // chain.DefaultParams by default
 	Scheme   quorum.Scheme // quorum.Ed25519 by default
 	Founded  time.Time     // the start of 2030 by default
+	Anchors  []string      // the APIs of the first anchors, if a test serves them
 }
 
 // Builder grows one network's history.
@@ -72,6 +73,9 @@ func New(config Config) *Builder {
 	charter.Founders = b.fill(address.Prefix{}, nil).Members
 	charter.First = chain.Terms{Number: 1, Expires: config.Founded.AddDate(20, 0, 0), Retires: config.Founded}
 	b.NewAnchors(&charter.First)
+	for i, api := range config.Anchors {
+		charter.First.Anchors[i].API = api
+	}
 	if config.Register {
 		charter.First.Register, charter.First.Threshold = true, len(charter.First.Anchors)
 	}

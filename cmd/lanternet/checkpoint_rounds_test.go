@@ -9,12 +9,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
 )
 
 // standing is where a member is: its key, its stage, and the renewal that it has agreed on.
@@ -22,6 +24,7 @@ type standing struct {
 	key     chain.Trusted
 	stage   call.Stage
 	renewal *chain.Ref
+	steps   []chain.Step // that lead to the key
 }
 
 // signingRound is a section of four whose members only report, and the anchors' operators who sign for it.
@@ -33,7 +36,8 @@ type signingRound struct {
 
 	mu      sync.Mutex
 	members [4]standing
-	revived standing // where a checkpoint brings a member
+	revived standing       // where a checkpoint brings a member
+	pages   [4]*order.Page // the latest that each has been posted, as the first three are the anchors
 }
 
 type signedMember struct {
@@ -47,11 +51,23 @@ func (m signedMember) Call(_ context.Context, request call.Request) api.Call {
 	r := m.round
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, ok := request.(call.Revive); ok {
+	s := r.members[m.seat]
+	switch request := request.(type) {
+	case call.Revive:
 		r.members[m.seat] = r.revived
 		return answered{call.Done{}}
+	case call.Rescue:
+		r.pages[m.seat] = request.Page
+		return answered{call.Done{}}
+	case call.Survey:
+		var answer call.Surveyed
+		if request.Page.Number == 0 {
+			answer.Page = r.pages[m.seat]
+		}
+		return answered{answer}
+	case call.History:
+		return answered{call.Steps{Key: *s.key.Key, Steps: s.steps}}
 	}
-	s := r.members[m.seat]
 	return answered{call.Status{
 		Node: r.census.Members[m.seat], Stage: s.stage, Key: *s.key.Key, Ref: s.key.Ref, Renewal: s.renewal,
 		Census: r.census, Revision: *r.Network.Latest(),
@@ -64,13 +80,21 @@ func (a answered) Next() (call.Event, bool, error) { return a.event, true, nil }
 func (answered) Tell(call.Request)                 {}
 
 func newSigningRound(t *testing.T) *signingRound {
-	r := &signingRound{Builder: chaintest.New(chaintest.Config{}), t: t, dir: t.TempDir()}
+	r := &signingRound{t: t, dir: t.TempDir()}
+	var servers []*httptest.Server
+	var urls []string
+	for range r.members {
+		server := httptest.NewUnstartedServer(nil)
+		servers, urls = append(servers, server), append(urls, "http://"+server.Listener.Addr().String())
+	}
+	params := chain.DefaultParams()
+	params.Lifetime, params.Renewal, params.Grace, params.Skew = 8*time.Second, time.Second, time.Second, time.Second
+	r.Builder = chaintest.New(chaintest.Config{Params: params, Anchors: urls[:3]})
 	r.census = *r.Census(r.Genesis())
 	r.census.Members = append([]chain.Node(nil), r.census.Members...)
-	for seat := range r.members {
-		server := httptest.NewUnstartedServer(api.Handler(signedMember{r, seat}))
-		server.Config.Protocols = api.Protocols()
-		r.census.Members[seat].API = "http://" + server.Listener.Addr().String()
+	for seat, server := range servers {
+		server.Config.Handler, server.Config.Protocols = api.Handler(signedMember{r, seat}), api.Protocols()
+		r.census.Members[seat].API = urls[seat]
 		server.Start()
 		t.Cleanup(server.Close)
 	}
@@ -94,13 +118,13 @@ func (r *signingRound) place(most, last, revived standing) {
 }
 
 // sign has the operators from one number up to another run the command, and returns how the last run ended.
-func (r *signingRound) sign(from, to int) (code int, output string) {
+func (r *signingRound) sign(from, to int, flags ...string) (code int, output string) {
 	for i := from; i < to; i++ {
 		var out strings.Builder
-		code = run([]string{
+		code = run(append([]string{
 			"checkpoint", "--yes", "--network", filepath.Join(r.dir, "network.json"), "--node", r.census.Members[0].API,
 			"--key", filepath.Join(r.dir, fmt.Sprint(i)), "--file", filepath.Join(r.dir, "checkpoint.json"),
-		}, strings.NewReader(""), &out, &out)
+		}, flags...), strings.NewReader(""), &out, &out)
 		output = out.String()
 	}
 	return code, output
@@ -112,7 +136,7 @@ func TestCheckpointSucceedsOnlyIfItsKeyIsLive(t *testing.T) {
 			r := newSigningRound(t)
 			first := r.Genesis()
 			taken := standing{key: r.Renew(first), stage: stage}
-			if waiting := (standing{first, call.Expired, &taken.key.Ref}); what == "renewal" {
+			if waiting := (standing{key: first, stage: call.Expired, renewal: &taken.key.Ref}); what == "renewal" {
 				r.place(waiting, waiting, taken)
 			} else {
 				r.place(taken, standing{key: first, stage: call.Expired}, taken)
@@ -129,7 +153,36 @@ func TestCheckpointSucceedsOnlyIfItsKeyIsLive(t *testing.T) {
 	}
 }
 
-// TestScripts/checkpoint-wait has the same with --wait.
+// TestScripts/checkpoint-wait has a renewal that expires instead.
+func TestCheckpointThatWaitsOutlastsAChangeOfKey(t *testing.T) {
+	r := newSigningRound(t)
+	away := standing{key: r.Genesis(), stage: call.Expired}
+	before := standing{key: r.Renew(away.key), stage: call.Member}
+	after := standing{key: r.Renew(before.key), stage: call.Member}
+	after.steps = []chain.Step{{Parent: *before.key.Key, Link: r.Links[1]}}
+	var operators sync.WaitGroup
+	sign := func(i int) {
+		if code, out := r.sign(i, i+1, "--wait"); code != 0 {
+			t.Errorf("operator %d's command exits with %d:\n%s", i, code, out)
+		}
+	}
+	r.place(before, away, before)
+	operators.Go(func() { sign(0) })
+	for posted := false; !posted && !t.Failed(); time.Sleep(10 * time.Millisecond) {
+		r.mu.Lock()
+		posted = r.pages[0] != nil
+		r.mu.Unlock()
+	}
+	r.place(after, away, after)
+	sign(1)
+	operators.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.members[3].stage != call.Member {
+		t.Error("the member that was away has had no checkpoint")
+	}
+}
+
 func TestCheckpointWithAFileSaysThatTheKeyHasChanged(t *testing.T) {
 	r := newSigningRound(t)
 	away := standing{key: r.Genesis(), stage: call.Expired}

@@ -182,7 +182,7 @@ func TestCopiesAgreeOnOneMessageForEachKey(t *testing.T) {
 	}
 	// Most cores stay free for the tests of other packages, which may use a real clock.
 	var group errgroup.Group
-	group.SetLimit(max(runtime.NumCPU()/8, 1))
+	group.SetLimit(max(runtime.NumCPU()/4, 1))
 	for seed := range count {
 		group.Go(func() error {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {

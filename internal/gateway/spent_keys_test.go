@@ -3,12 +3,10 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // At most 500 keys are in use at a time. In all there are twice as many as the log has room for at 16 bytes each.
-func TestDeletedRandomKeysNeverFillTheLog(t *testing.T) {
+func TestALogFillsRatherThanForgetDeletedKeys(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it fills a mailbox")
 	}
@@ -18,7 +16,8 @@ func TestDeletedRandomKeysNeverFillTheLog(t *testing.T) {
 			u.forget(len(u.live))
 			time.Sleep(time.Minute)
 		}
-		full := knownbug.If(u.log.isFull(), "the log is full, though all its %d keys are deleted", len(u.spent))
-		knownbug.Expect(u.t, "KN12", "the log is full", full)
+		if !u.log.isFull() {
+			u.t.Errorf("the log has room after %d deleted keys, so it has forgotten some", len(u.spent))
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package livetest
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -135,6 +136,31 @@ func aRemovedDeviceKeepsItsDeadJobs(l *live) {
 	for _, job := range []string{"a bad job", "its next", "a failing one"} {
 		l.contains(out, job)
 	}
+}
+
+// A worker finishes the job of one of a partner's devices, and stops while that of another still fails.
+func aJobOutlastsAnotherDevicesLaterOne(l *live) {
+	l.name("shop", "00")
+	l.name("firm", "11")
+	l.grant("shop", "worker")
+	l.grant("firm", "laptop")
+	l.grant("firm", "desk")
+	l.lanternet(0, "", "send", "shop", "failing", "--as", "laptop", "--group", "a")
+	worker := l.command("lanternet", "work", "worker", "--workers", "2", "--", "sh", "-c",
+		`echo $LANTERNET_JOB_GROUP; test $LANTERNET_JOB_GROUP != a || exit 65`)
+	pipe, err := worker.StdoutPipe()
+	l.check(errors.Join(err, worker.Start()))
+	groups := bufio.NewScanner(pipe)
+	groups.Scan()
+	for _, text := range []string{"good", "next"} { // the second is lent once the first has been finished
+		l.lanternet(0, "", "send", "shop", text, "--as", "desk", "--group", "b")
+		for groups.Scan() && groups.Text() != "b" {
+		}
+	}
+	l.check(worker.Process.Signal(os.Interrupt))
+	_ = worker.Wait() // The mailbox shows what it has done.
+	out, _ := l.lanternet(0, "", "recv", "worker", "--drain", "--bare")
+	l.contains(out, "failing")
 }
 
 func aDevicesGatewayBuriesNothing(l *live) {

@@ -22,7 +22,9 @@ func BenchmarkFile(b *testing.B) {
 	bin, content := build(b), make([]byte, 20<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	net, err := localnet.Start(localnet.Config{Dir: b.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 25})
-	newUser := func(b *testing.B) *user { return &user{b, net, bin, b.TempDir(), quorum.GenerateSecret()} }
+	newUser := func(b *testing.B) *user {
+		return &user{b, net, bin, b.TempDir(), quorum.GenerateSecret(), mail.Grant{}}
+	}
 	check := newUser(b).check
 	check(err)
 	defer net.Close()
@@ -80,7 +82,7 @@ func (u *user) standBy(pause time.Duration, name string) (stop func()) {
 	ctx, cancel := context.WithCancel(u.Context())
 	send := func() float64 {
 		began := time.Now()
-		sending, err := c.Send(u.Context(), client.IdentityOf(u.secret), []byte(smallText))
+		sending, err := c.Send(u.Context(), u.identity(), []byte(smallText))
 		if err == nil {
 			_, err = sending.Delivered(u.Context())
 		}

@@ -24,7 +24,10 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-var manyMessages = flag.Int("messages", 100_000, "how many small messages BenchmarkInterfaces sends")
+var (
+	manyMessages = flag.Int("messages", 100_000, "how many small messages BenchmarkInterfaces sends")
+	revocable    = flag.Bool("revocable", false, "make each user of the benchmarks a device with a key of its own")
+)
 
 var smallText = strings.Repeat("x", 100)
 
@@ -34,6 +37,26 @@ type user struct {
 	net      *localnet.Net
 	bin, dir string
 	secret   *quorum.Secret
+	grant    mail.Grant
+}
+
+func (u *user) identity() client.Identity { return client.Identity(u.grant.For(u.secret.Public())) }
+
+// join makes the user's key that of a new identity's device.
+func (u *user) join() {
+	owner, err := client.Open(client.Config{Network: u.net.Network})
+	u.check(err)
+	defer owner.Close()
+	u.grant, err = client.DeviceKeysOf(owner).Grant(u.Context(), u.identity(), "")
+	u.check(err)
+	_, next := u.lanternet("devices", "--join", u.grantText())
+	next()
+}
+
+func (u *user) grantText() string {
+	text, err := u.grant.MarshalText()
+	u.check(err)
+	return string(text)
 }
 
 // load is so many small messages, or else a file.
@@ -63,12 +86,12 @@ func BenchmarkInterfaces(b *testing.B) {
 	for _, way := range interfaces {
 		b.Run("One/"+way.name, func(b *testing.B) {
 			to := newUser(b)
-			timeSingles(b, way.sender(newUser(b), client.IdentityOf(to.secret)), way.reader(to, singles))
+			timeSingles(b, way.sender(newUser(b), to.identity()), way.reader(to, singles))
 		})
 		for name, l := range map[string]load{"Many/": {count: *manyMessages}, "File/": {file: file}} {
 			b.Run(name+way.name, func(b *testing.B) {
 				to, letters := newUser(b), max(l.count, 1)
-				send, began := way.sender(newUser(b), client.IdentityOf(to.secret)), time.Now()
+				send, began := way.sender(newUser(b), to.identity()), time.Now()
 				send(l)
 				sent, next := time.Now(), way.reader(to, letters)
 				for range letters {
@@ -82,11 +105,11 @@ func BenchmarkInterfaces(b *testing.B) {
 }
 
 // startUsers starts a section of 25, and returns what makes its users.
-func startUsers(b *testing.B) (newUser func(*testing.B) *user) {
+func startUsers(b *testing.B) func(*testing.B) *user {
 	bin := build(b)
 	net, err := localnet.Start(localnet.Config{Dir: b.TempDir(), Program: filepath.Join(bin, "lanternet"), Nodes: 25})
-	newUser = func(b *testing.B) *user {
-		u := &user{b, net, bin, b.TempDir(), quorum.GenerateSecret()}
+	newUser := func(b *testing.B) *user {
+		u := &user{b, net, bin, b.TempDir(), quorum.GenerateSecret(), mail.Grant{}}
 		u.check(node.WriteKey(filepath.Join(u.dir, "me", "identity.key"), u.secret))
 		return u
 	}
@@ -94,7 +117,13 @@ func startUsers(b *testing.B) (newUser func(*testing.B) *user) {
 	b.Cleanup(net.Close)
 	_, err = net.Settle(b.Context(), func(int, int) {})
 	newUser(b).check(err)
-	return newUser
+	return func(b *testing.B) *user {
+		u := newUser(b)
+		if *revocable {
+			u.join()
+		}
+		return u
+	}
 }
 
 const singles = 21
@@ -124,7 +153,7 @@ func (u *user) check(err error) {
 }
 
 func (u *user) open() *client.Client {
-	c, err := client.Open(client.Config{Network: u.net.Network, Secret: u.secret, Dir: u.dir})
+	c, err := client.Open(client.Config{Network: u.net.Network, Secret: u.secret, Grant: u.grant, Dir: u.dir})
 	u.check(err)
 	u.Cleanup(func() { c.Close() })
 	u.check(c.Connect(u.Context()))
@@ -246,7 +275,7 @@ func (u *user) gatewaySender(to client.Identity) func(load) {
 		u.check(err)
 		return string(answer)
 	}
-	post(fmt.Sprint("/v1/messages?to=", client.IdentityOf(u.secret)), nil) // a new gateway first finds its log
+	post(fmt.Sprint("/v1/messages?to=", u.identity()), nil) // a new gateway first finds its log
 	return func(l load) {
 		switch path := fmt.Sprint("/v1/messages?wait=300&to=", to); {
 		case l.file != "":
@@ -287,7 +316,7 @@ func (u *user) gatewayReader(count int) func() {
 // typeScript needs `npm run build` in clients/typescript.
 func (u *user) typeScript(action string, argument any) (io.Writer, func() []byte) {
 	in, next := u.start("node", "../../clients/typescript/dist/test/interfaces.bench.js", u.net.NetworkFile(),
-		filepath.Join(u.dir, "store"), fmt.Sprintf("%x", u.secret.Seed()), action, fmt.Sprint(argument))
+		filepath.Join(u.dir, "store"), fmt.Sprintf("%x", u.secret.Seed()), action, fmt.Sprint(argument), u.grantText())
 	next()
 	return in, next
 }

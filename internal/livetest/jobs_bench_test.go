@@ -44,7 +44,7 @@ func BenchmarkWorkers(b *testing.B) {
 		for _, way := range ways {
 			b.Run(name+"/"+way.name, func(b *testing.B) {
 				to := newUser(b)
-				newUser(b).postJobs(client.IdentityOf(to.secret), s)
+				newUser(b).postJobs(to.identity(), s)
 				began := time.Now()
 				way.work(to, s)
 				b.ReportMetric(time.Since(began).Seconds(), "s-work")

@@ -71,6 +71,7 @@ func TestLive(t *testing.T) {
 			"a revoked worker":          aRemovedDeviceKeepsItsDeadJobs,
 			"a device's leases":         aDevicesGatewayBuriesNothing,
 			"a device's queue":          aDevicesQueueBuriesNothing,
+			"jobs from two devices":     aJobOutlastsAnotherDevicesLaterOne,
 			"locked mail":               lockedMailWaitsForItsKey,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,

@@ -77,7 +77,7 @@ func (u *user) commandToMany(to []string, args ...string) func() {
 
 func (u *user) gatewayToMany(to []string) func() {
 	call := u.gateway()
-	call("POST", fmt.Sprint("/v1/messages?to=", client.IdentityOf(u.secret)), nil) // a new gateway first finds its log
+	call("POST", fmt.Sprint("/v1/messages?to=", u.identity()), nil) // a new gateway first finds its log
 	var batch []map[string]string
 	for i, id := range to {
 		batch = append(batch, map[string]string{"key": fmt.Sprint("n-", i), "to": id, "text": smallText})

@@ -15,6 +15,9 @@ At five sixths of it, with 225 nodes on five cores and 75 messages a second, one
 [Proof of a cut](../healing-by-destination.md) does not apply, since this partition cuts through every section. With it 21 simulated messages were late, and 31 before it.
 [Keeping such sections quiet](CR1.md) moved the slowest receipt from 53.3 and 49.0 s to 52.0 and 47.2 s, on two seeds of a shorter run, and was not kept.
 
-**Test.** `make build`, then `bin/lanternet-lab bench workloads/busy-partition.json` on seven cores. In the simulator a like run drained twice as fast.
+**On 500 machines** that were 61% busy when quiet, four hosts' sections stalled for a minute during the evictions after a loss, and [424 receipts were late](../the-climb.md#the-largest-run-with-late-mail-counted-as-a-lag). The cause is not shown, and today's build has not run on machines as slow.
+
+**Test.** `TestAPartitionsBacklogDrainsLikeABurst`, in the simulator, is expected to fail. It has a fifth of the size, on 0.7 of a core. In the 15 s after the healing 41 receipts came, and 355 after a burst of the same backlog.
+For the whole run: `make build`, then `bin/lanternet-lab bench workloads/busy-partition.json` on seven cores. In the simulator a like run drained twice as fast.
 
 **Known issue.** On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing.

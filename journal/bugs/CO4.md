@@ -13,7 +13,7 @@ A walk kept a member from its clients for seconds. Those took it for gone, and a
 
 **Fix.** All but the third change nothing unless the machines are full.
 
-- One member, [the scout](../../docs/peer-protocol.md#scouts), fetches a chain or a first census for its section, and gathers the certificate. It asks a quorum and one more, and three more each time that those are too few. The rest take the key from the table.
+- One member, [the scout](../../docs/peer-protocol.md#delegates), fetches a chain or a first census for its section, and gathers the certificate. It asks a quorum and one more, and three more each time that those are too few. The rest take the key from the table.
 - A question about a distant section has 1.5*T* by the peak. Any question goes wide only at its fourth attempt.
 - A node stops routing a question whose client has hung up.
 - A Go client pings a member whose proof is slow, and asks no seed while that needs rest. It asks the anchors for no second opinion while over a third need rest.

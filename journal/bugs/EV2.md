@@ -20,4 +20,6 @@ The next letter no longer waits until the log has the receipt of the one before.
 **Test.** `make everyday ONLY=backups` has met it once in four runs. On two cores, under `taskset`, it met it in two of three at 16a0106c, with waits of 33 and 36 s. The late posts that those runs name came just as the gateway was restored, after a split.
 The third run's slowest posts took 25 s, and came during the split. One run of de02cb6d on two cores took 23 s, and one of 16a0106c on six took 2 s.
 
+With six schedules at once on six cores, `backups` and `hasty-upgrade` each met it in [two runs of two](../last-checks.md#at-e448849d), with waits of up to 41 s.
+
 **Known issue.** On an overloaded machine whose section is changing, a gateway can get no receipt for over 30 s while other senders do. Nothing is lost.

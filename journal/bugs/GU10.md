@@ -12,7 +12,8 @@ A certificate cannot carry that promise. Only its coordinator may have it, and o
 
 **Fix.** The test waits for the acceptance, and demands the exact order as before. Its former workload stays as a second case. That excuses only a stream which is lifted after its certificate, and only against mail that was sent before it was accepted.
 
-**Tries.** The Go client lifts a certified guess after one refusal, once over a third of the members have failed in any way. TypeScript and the specification wait for over a third to refuse. Counting only refusals changed none of the 15 runs, so that difference remains.
+**Tries.** The Go client lifts a certified guess after one refusal, once over a third of the members have failed in any way. TypeScript waits for over a third to refuse. Counting only refusals changed none of the 15 runs.
+The specification now states the rule that both keep, and says that order does not depend on it. A client that has restarted knows of no certificate, and heeds the first refusal, so a lift must be safe at any moment. To count only refusals would add those of up to nine members to the wait for eight silent ones.
 
 **Test.** Both cases pass with seeds 1 to 160, and both fail if readers park nothing.
 

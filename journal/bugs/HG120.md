@@ -1,4 +1,4 @@
-# HG120. After a merge a member can hold a third copy of some mail until its next sweep
+# HG120. A member can hold a third copy of some mail until its next sweep
 
 State: open.
 
@@ -10,7 +10,9 @@ State: open.
 
 Sweeps are about five minutes apart. A trace showed that n28 had made none, and nor had the two other nodes that had a third copy. A member that had swept, n29, had two copies. The clocks of all three had been set back, by 30 to 127 s; whether that put their sweeps off was not checked. Nor was the run continued to see their sweeps free the room.
 
-**Known issue.** After a merge a member can hold three copies of mail that went from one half to the other, until its next sweep. That costs only disk.
+**Known issue.** A member can hold three copies of mail between two addresses of its own section, until its next sweep. That costs only disk.
+
+**Without a merge.** Seed 410386 at 16816792 has one section, whose key lasted 97 s amid outages, and a flood of 270 KB. A member held 1,154 KiB beyond the bound's two copies. It had about 400 KB in each of `kv.Bodies` and `kv.Kept`, and had made no sweep. `kv.Entries` and `kv.Nodes` had 865 KB, we think for the streams of six hostile members. Without a third copy it would have been within the bound.
 
 **Test.** `TestAMergeLeavesNoThirdCopyOfMail`, which is expected to fail. Its script holds 2 MiB in outboxes through a handover, lets that be delivered, and merges the two sections. It replaced a replay of the seed, from which a change to the protocol had hidden the bug.
 

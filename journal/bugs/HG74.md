@@ -8,6 +8,8 @@ State: open.
 In the second, a section was cut off from its neighbours and from one of its 30 members, and 24 restarted. An independent test met that on real processes, with 24 of 25 back after a power cut, where 626e01b6 goes on.
 Seed 211 of the full draw came to meet it too. Four of the only neighbour's nine members were dead, and all ten lost power when they had asked to close their key and none had sealed it. Each may have sealed and forgotten that, so `VoteCheck` stops mail until the next key. At c2308029 that seed struck other nodes, and since readers take statements it kills none of the neighbour's.
 
+Seed 95003 of `--register` met it once [that deadline was narrowed](../register.md#the-simulators-deadline). All nodes lost power while one section was in a handover, and only that section returned.
+
 **Cause.** A section that has mostly restarted decides on no key, and needs every member, until a neighbour's quorum knows no later key. So it stops at once if its key is sealed or a member is away, and otherwise when its key expires.
 
 **Fix.** In part. A handover that was decided before the restart now ends, since a decision has only one link. `status` and `rescue` report the other waits, and [an order ends them](HG72.md).

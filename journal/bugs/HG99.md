@@ -10,4 +10,4 @@ State: open.
 
 **Fix.** None has been tried.
 
-**Test.** [None in CI](KN16.md).
+**Test.** `TestManyClientsStartOnASlowLineWithLittleWaste`, in `client`, is expected to fail. Its section has only seven seats, so a history of 120 links makes its proofs large. The second case has no test.

@@ -21,4 +21,4 @@ What a section had recorded can be read meanwhile. If no member survives, mail t
 | A neighbour stores and signs every receipt | It adds a round between sections to each message, and is only a larger section with a larger third. |
 | A quorum of 13 | Two of those share one member, who may be hostile. |
 
-**Test.** `TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder`, beside the expected failure `TestASectionGoesOnThatHasLostTwelveOfTwentyFive`. `TestSurvivorsServeTheirMail` shows that its mail stays readable.
+**Test.** `TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder`. `TestSurvivorsServeTheirMail` shows that its mail stays readable.

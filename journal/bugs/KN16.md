@@ -1,4 +1,4 @@
-# KN16. Six open bugs have no expected failure that CI runs
+# KN16. Some open bugs have no expected failure that CI runs
 
 State: open.
 
@@ -8,15 +8,11 @@ State: open.
 
 **Cause.** The test of the list excused any bug whose test was a target of `make`.
 
-**Fix.** In part. That test now excuses only the bugs in the table below. AC1 has a test of a few nodes, DN1's no longer needs `-long`, and LA3, AU1, CA2 and CO4 are shown on simulated cores.
+**Fix.** In part. That test now excuses only the bugs in the table below. AC1 has a test of a few nodes, DN1's no longer needs `-long`, and LA3, AU1, CA2 and CO4 are shown on simulated cores. So is CA1, and HT1, HG99 and US1 have scripts.
 
 | Bug | Why it has none |
 |---|---|
-| [CA1](CA1.md) | `busy-partition.json` passes in the simulator. The real run needs seven cores of its own. |
-| [HT1](HT1.md) | Not tried. It has 8,000 simulated nodes, and when the hostile member leads differs from build to build. |
-| [HG99](HG99.md) | Not tried. It has shown only on real processes. |
-| [KN17](KN17.md) | Not tried. Each planted bug needs a build of its own. |
-| [US1](US1.md) | Not tried. It has shown in one seed, which a later change draws anew. |
+| [LS3](LS3.md) | It has shown in one seed of a thousand, by about a second. A script with up to eight clients and a silent third took 18 s. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
 
 **Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.

@@ -1,6 +1,6 @@
 # KN17. The tests miss some of the bugs that `make mutants` plants
 
-State: open.
+State: fixed.
 
 **Found by.** A whole run of `make mutants` at b6d5171b. The tests caught 770.
 
@@ -36,8 +36,8 @@ These 5 did not build, or failed their tests with another complaint:
 - order: a reader takes streams as they come
 - order: questions multiply with the backlog
 
-**Cause.** Not traced. Either a test has become too weak, or a second defence now makes the planted bug harmless. CI checks only that each patch applies.
+**Cause.** Most named a test of several nodes, which ended well in spite of the bug. One test no longer set up its own case. Of the five, one patch did not build, one had gone stale, and two drew another complaint.
 
-**Fix.** None has been tried.
+**Fix.** Each of these that is still planted is now caught, most by a small test in the package that owns its rule. [The journal](../planted-bugs.md) has each case, and says that 113 bugs with slower tests were not tried again.
 
-**Test.** [None in CI](KN16.md). `make mutants ONLY=name` shows each.
+**Test.** `make mutants ONLY=name` shows each. CI runs only `TestEveryBugCanStillBePlanted` and `TestEveryBugNamesATestThatExists`.

@@ -19,8 +19,9 @@ Drains wait for that fetching, and it goes on after a restart. On real processes
 - If every member is restored, drains can be complete before a keeper has shown that, which takes a round trip if one is up. After that they [end as incomplete](RD5.md) for two hours, and are then complete without whatever has not come back.
 - Mail that no source retains is lost. So is the rest of its stream up to the restore, since that cannot be joined to the inbox.
 - An identity's rules come from its own section, so no source retains them. A device whose addition is lost is off the list, and the other devices' acknowledgements then remove mail that it has not read, even mail from after the restore. Its next reading is refused as unlisted, and once it is added again it is told how many letters it has missed. Seed 900299 of `sim --users` failed on that at f42d7653, since the simulator's checks take a listing to outlast a restore. A device that has seen the longer list could hold its acknowledgements back, which was not tried.
+- If the whole list is lost, members count one device's acknowledgement only once all have acknowledged. A running device's flush therefore never ended while another was away, as in seed 7 of `sim --users` at e5838df9. After 30 s it now looks for its place again, as it would after a restart, and so lists itself alone. Members could instead count an acknowledgement under a list that they lack, but one that merely lags would then confirm a cursor that it has not made.
 
-**Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut` and `TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached` show the limit, and demand that it heals. `TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed` demands those two answers for a device.
+**Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut` and `TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached` show the limit, and demand that it heals. `TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed` demands those two answers for a device, and `TestAFlushEndsThoughTheListOfDevicesWasRolledBack` that its flush ends.
 
 **Cost.** A section that restarts while no neighbour has a quorum up makes no new key, and serves only if all its members are there. If that lasts, [it needs a rescue](HG74.md). A restart of most of a section beside a dead member takes one second longer, and five if a keeper is down.
 After a restore, drains and the mail that readers hold for one wait until 15 s after the last mail has come back.

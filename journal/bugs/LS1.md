@@ -8,8 +8,10 @@ State: fixed.
 
 **Cause.** A lift asks one member after another to fetch the destination's word, and ignored every refusal. Each said that another section serves the address, but only other calls made the client look for that section.
 
-**Fix.** That refusal makes the client refresh its section. The seed then passes at that commit. The TypeScript client's lift also goes on after a refusal, and has not been tried in this case.
+**Fix.** Any failure of that question makes the client look for its section, in Go and in TypeScript.
 
-**Test.** None. The seed draws another run at later commits, and no script has been written.
+**The first fix was too narrow.** It heeded only that refusal, and had no test. A member that has lost its seat cannot sign its refusal, which then counts as unavailability, and one that has gone gives none. The script waited for over 30 s in both cases. The TypeScript client heeded no failure at all.
 
-**Cost.** None.
+**Test.** `TestALiftFollowsItsSection`, in `client`, and TypeScript's `lift.test.ts`. Each has former members that refuse, and ones that have gone. All four cases failed before the fix.
+
+**Cost.** While a lift's destination is out of reach, each call that fails can bring one `Prove`.

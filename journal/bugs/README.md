@@ -5,7 +5,7 @@ What the design cannot do is in [the limits](../../docs/limits.md).
 
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
 
-**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. A limit that can lose mail or answer wrongly moves to that group.
+**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. A limit that can lose mail or answer wrongly moves to that group, and any other is in [the list of what cannot be fixed](../impossible.md#waits-and-refusals).
 To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`, which holds the three together, and writes the files' titles into [the known issues](../../README.md#known-issues).
 
 ## Lost mail and wrong answers
@@ -30,18 +30,12 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## A section stops, or refuses new mail
 
-- [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. Mail that it has accepted may wait as long. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [HG74](HG74.md): If most of a section restarts while no neighbour has a quorum, it makes no key until one has, or the anchors' operators run `lanternet rescue`. If it was in a handover, or a member is away, even its own mail waits. `status` says so, and nothing is lost. (`TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideDeadNeighboursMakesKeys`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One dead member is enough if it and those that return with old or empty disks are over a third. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`, `TestASectionOutlivesOneDeathAndAThirdOfItsDisks`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [HG89](HG89.md): If three of four anchors were away while a section changed and then stopped, `rescue` at those can call it disputed, until their operators give `--node` the anchor that stayed. Nothing is lost. (`TestThreeAnchorsReturnToAStoppedNetwork`)
-- [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
-- [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)
 - [K30](K30.md): Sending is free, so a flood of valid mail slows a section, and from many hundreds of addresses makes it refuse honest mail for as long as it lasts. That is before acceptance, so nothing is lost. (`TestAFloodOfValidMailTurnsNobodyElseAway`)
-- [K26](K26.md): If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`. None is lost. (`TestAnOutageLongerThanAKeysLifeHealsByItself`)
-- [K27](K27.md): If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good. (`TestANewClientStartsAfterTheNetworkFileHasExpired`)
-- [K24](K24.md): Hostile members and failed ones count toward the same third. A section with a full hostile third stops when one more member fails, until that one returns. (`TestASectionOutlivesAHostileThirdAndOneCrash`)
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
 - [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
@@ -50,8 +44,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
-- [US1](US1.md): A client that is put back to a backup in the middle of a file can wait for good, if its section holds later parts that it never delivers. The file stays saved, and later mail to that recipient waits behind it. (no test)
-- [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
+- [US1](US1.md): A client that is put back to a backup in the middle of a file can wait for good, if its section holds later parts that it never delivers. The file stays saved, and later mail to that recipient waits behind it. (`TestARestoredFileDoesNotWaitForItsReader`)
 
 ## A node stays down or out
 
@@ -62,8 +55,8 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 - [CO4](CO4.md): When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen. (`TestFullMachines/StaleSections`)
 - [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
-- [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`workloads/busy-partition.json`)
-- [HT1](HT1.md): A section that takes thousands of messages a second falls behind while a hostile member leads it, with receipts after 6 to 13 s, and for as long as a hostile or very slow member puts off its handover. (`speed/sections/hostile.json`)
+- [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`TestAPartitionsBacklogDrainsLikeABurst`)
+- [HT1](HT1.md): A section that takes thousands of messages or several megabytes a second falls behind while a hostile member leads it, and for as long as a hostile or very slow member puts off its handover. Receipts took 6 to 13 s for small messages, and a minute after 60 MB of large ones. Nothing is lost. (`TestAHotSectionKeepsUpBehindAHostileLeader`)
 - [CA2](CA2.md): When a thousand clients or more start at once on a few sections with no CPU to spare, next to no mail moves for 20 to 30 s. Nothing is lost. (`TestACrowdOfClientsThatStartAtOnce`)
 - [LA3](LA3.md): If a third of the nodes forge and lie while others keep joining, machines that would otherwise cope can run out of CPU, and receipts then take minutes. Fixes were tried, and cured only a part of it. (`TestFullMachines/ForgersAndJoins`)
 - [AU1](AU1.md): If hostile members, old disks and a partition meet on machines with no CPU to spare, a section's receipts can take over a minute, also after there is CPU again. (`TestFullMachines/LiarsOldDisksAndAPartition`)
@@ -81,9 +74,9 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [SD4](SD4.md): If hostile members lead three handovers in a row, and only renew the key, a newcomer waits another ten minutes. No mail waits for that. (`TestThreeHostileRenewalsDoNotCostANewcomerAnotherBatch`)
 - [CN1](CN1.md): On slow uplinks a burst of large mail makes other mail late. With 25 members at 10 Mbit/s, 3.6 MB at once held it up for 23 s, and for up to 48 s during a handover; slower lines or larger bursts take minutes. Give each node at least 20 Mbit/s upstream, which was enough for 6 MB, or 50 for 18 MB. Nothing is lost. (`TestABurstOnLinesOfTwoMegabitsHoldsUpNoOtherMail`)
 - [SD2](SD2.md): Each hostile leader of a handover holds up its section's mail for 2.2 s. If over a dozen lead in a row across the two halves of a merge, or fewer just after a slow restart, mail takes over 30 s. Nothing is lost. (`TestHostileLeadersOfBothHalvesOfAMergeMakeNoMailLate`)
-- [HG99](HG99.md): At 512 kbit/s or less, a gateway with many identities or in a full-sized section can read two or three times more slowly than its line allows. Nothing is lost. No fix has been tried. (no test)
-- [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
-- [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
+- [SD6](SD6.md): Hostile members that dawdle can slow one client's large mail to about 60 kB a second, so a burst of over 2 MB can take over 30 s. Nothing is lost. (`TestABurstIsInTimeBesideADawdlingThird`)
+- [LS3](LS3.md): If several clients of one identity write to one recipient at once, each may wait for the others' receipts in turn. Beside a merge and a hostile third, that has made mail take just over 30 s. Nothing is lost. (no test)
+- [HG99](HG99.md): At 512 kbit/s or less, a gateway with many identities or in a full-sized section can read two or three times more slowly than its line allows. Nothing is lost. No fix has been tried. (`TestManyClientsStartOnASlowLineWithLittleWaste`)
 - [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
 - [K45](K45.md): On full machines an honest leader that is 16 s late is passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. (`former_demands_test.go`)
 - [LA1](LA1.md): Two hostile members together can make the nodes on a route carry a few hundred copies of each junk packet that they send, of up to 128 KiB, which can slow mail there. One alone cannot. (`TestTwoMembersCannotSendAnyNumberOfWidePackets`)
@@ -95,13 +88,11 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## Lesser ones
 
-- [DK7](DK7.md): If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone. (`TestAnchorsThatAllRestartSignNoSlotTwice`)
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client, by a name, to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)
-- [HG120](HG120.md): After a merge a member can hold three copies of mail that went from one half to the other, until its next sweep. That costs only disk. (`TestAMergeLeavesNoThirdCopyOfMail`)
+- [HG120](HG120.md): A member can hold three copies of mail between two addresses of its own section, until its next sweep. That costs only disk. (`TestAMergeLeavesNoThirdCopyOfMail`)
 - [K43](K43.md): A node, and very rarely a client, is sometimes sent a link that it already has, nearly always one that came within the last second. That costs only bandwidth. (`TestNoLinkComesTwiceInAMerge`, `TestAClientThatComparesBranchesGetsNoLinkTwice`)
 
 ## In the tests
 
-- [KN17](KN17.md): Of about 800 planted bugs, the tests miss 21. (`make mutants`)
-- [KN16](KN16.md): Six open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)
+- [KN16](KN16.md): A few open bugs have no test in CI, so CI would not notice if they got worse or went away. (`TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail`)

@@ -19,6 +19,7 @@ A script then found a second way to wait. The original had made a lift, and the 
 
 The seed now draws another run. Scripts that stop the section's quorum around the outranking did not reach its state, even before dad706ab. So nothing shows that the wait for good is gone, and it is not known why the recipient's reading did not end it.
 
-**Test.** `TestARestoredFileGoesOn` in `internal/lab/sim` has the second way. `-file-seeds 120` adds the drawn cases.
+**Test.** `TestARestoredFileGoesOn` in `internal/lab/sim` has the second way. `-file-seeds 120` adds the drawn cases. Of 400, two waited for the recipient to read, and then ended.
+`TestARestoredFileDoesNotWaitForItsReader` tries the timings around those, and is expected to fail. The wait for good has no test.
 
 **Known issue.** A client that is put back to a backup in the middle of a file can wait for good, if its section holds later parts that it never delivers. The file stays saved, and later mail to that recipient waits behind it.

@@ -217,8 +217,34 @@ func run() {
 			probe("a node does not panic", false, fmt.Sprintf("node %d:%.1500s", p.i, rest))
 		}
 	}
-	sealedOrExpired := midHandover() || *later > 0 || *renewal < time.Minute || *lifetime < 6*time.Minute
-	note(Event{What: judge.Ended, Unproved: sealedOrExpired})
+	note(Event{What: judge.Ended, Unproved: maySalvage()})
+}
+
+// maySalvage says whether the run's flags may leave the survivors with a key that is sealed or has expired.
+func maySalvage() bool {
+	return midHandover() || *later > 0 || *renewal < time.Minute || *lifetime < 6*time.Minute
+}
+
+// comeToRest waits until no node is leaving, sealed or silent, since survivors that are in a handover owe no proof.
+// It excuses nothing: if the sections find no rest, all mail must be proved all the same.
+func comeToRest() (waited bool) {
+	restless := func() bool {
+		_, stages := survey()
+		return stages["sealed"]+stages["silent"] > 0 || len(running()) > len(living())
+	}
+	if !restless() {
+		return false
+	}
+	began := time.Now()
+	stirred := began
+	rested := until(*patience, func() bool {
+		if restless() {
+			stirred = time.Now()
+		}
+		return time.Since(stirred) > *batch+time.Second // one handover may bring on another
+	})
+	say("ending: waited %.1f s for handovers; at rest: %v", time.Since(began).Seconds(), rested)
+	return true
 }
 
 func midHandover() bool {
@@ -247,6 +273,9 @@ func proveSections(everyone []*Client) {
 func finish() {
 	everyone := slices.Concat(readers, canaries)
 	proveSections(everyone)
+	if !maySalvage() && comeToRest() {
+		proveSections(everyone) // their keys may have changed
+	}
 	sections := sectionsNow()
 	if midHandover() {
 		say("ending: caught a handover (%s): %v", *ending, catch(*ending))

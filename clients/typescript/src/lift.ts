@@ -11,12 +11,12 @@ import { type Claim, messageDigest, onlyDevice, passFor, type Place, Position, t
 import { canvass } from "./marks.js";
 import { backOff, Deadline } from "./patience.js";
 import type { Limits } from "./questions.js";
-import { quorum } from "./quorum.js";
+import { quorum, witnesses } from "./quorum.js";
 import type { Member, Section } from "./section.js";
 import { digest, type Hex, must } from "./wire.js";
 
-/** A further member is asked after answerTime, while the call before stays open for callTime. */
-const [answerTime, callTime] = [2_000, 15_000];
+/** A further member is asked after firstTime, or answerTime once over a third have been. Each call stays open for callTime. */
+const [firstTime, answerTime, callTime] = [1_000, 2_000, 15_000];
 
 /** A guess, and the ranks that bear on its lift. */
 export interface Refused extends Place {
@@ -80,12 +80,17 @@ async function askDestination(section: Section, identity: Identity, stream: Stre
   for (let turn = 0; !over.signal.aborted; turn++) {
     const members = await section.inTurn().catch((error) => (onTrouble(error), []));
     const member = members[turn % members.length];
-    const [call, gap] = [new Deadline(callTime, over.signal), new Deadline(answerTime, over.signal)];
+    const early = turn + 1 < witnesses(members); // a lift can need two questions within 30 s, beside a silent third
+    const [call, gap] = [new Deadline(callTime, over.signal), new Deadline(early ? firstTime : answerTime, over.signal)];
     const answer = member ? askThrough(section, identity, stream, number, member, call.signal) : Promise.resolve(undefined);
     void answer.then((said) => {
       claim ??= said;
       if (claim) over.end();
-    }, (error) => void (call.signal.aborted || onTrouble(error))).finally(() => (call.end(), gap.end()));
+    }, (error) => {
+      if (!call.signal.aborted) onTrouble(error);
+      // Nothing but a failure may tell the client that its section has changed.
+      if (!over.signal.aborted && section.restraint.takeTurn("find", answerTime)) section.find().catch(onTrouble);
+    }).finally(() => (call.end(), gap.end()));
     await gap.ended();
     await backOff(turn, over.signal);
   }

@@ -4,6 +4,8 @@
 //   NETWORK STORE SEED read N     reads so many letters
 //   NETWORK STORE SEED many A,B   sends a small message to each
 //   NETWORK STORE SEED work N,MS  has N workers empty the mailbox, and take so long for each job
+//
+// A grant may follow.
 
 import { openAsBlob } from "node:fs";
 import { readFile } from "node:fs/promises";
@@ -12,10 +14,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { directoryStore } from "../src/directory.js";
 import { Client, Identity, parseNetwork } from "../src/index.js";
 
-const [networkFile = "", store = "", seed = "", action, argument = ""] = process.argv.slice(2);
+const [networkFile = "", store = "", seed = "", action, argument = "", grant] = process.argv.slice(2);
 const network = parseNetwork(await readFile(networkFile, "utf8"));
 const client = await Client.open({
-  network, identity: new Identity(Buffer.from(seed, "hex")), store: directoryStore(store),
+  network, identity: new Identity(Buffer.from(seed, "hex"), grant || undefined), store: directoryStore(store),
 });
 console.log("ready");
 if (action === "send") {

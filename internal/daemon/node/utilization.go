@@ -26,7 +26,8 @@ func (u *utilization) read(now time.Time) (reading core.Utilized, due bool) {
 	u.since, reading.Busy = now, load.Share(time.Duration(u.syncing.Swap(0)), period)
 	if u.cpus != nil {
 		busy, own, all := u.cpus.Times()
-		reading.Busy = max(reading.Busy, load.Share(busy-u.busy, all-u.all))
+		reading.CPUs = load.Share(busy-u.busy, all-u.all)
+		reading.Busy = max(reading.Busy, reading.CPUs)
 		reading.Own = load.Share(own-u.own, all-u.all)
 		u.busy, u.own, u.all = busy, own, all
 	}

@@ -50,10 +50,10 @@ func realRun(t *testing.T, machines int) *forecast.Run {
 
 func TestAModelOfOneRunReturnsThatRun(t *testing.T) {
 	run := realRun(t, 100)
+	// Busy cores follow a line through the whole run. New keys are calculated, and come out 39% too few.
+	most := forecast.Figures{forecast.LossCores: 0.05, forecast.HealCores: 0.02, forecast.LossKeys: 0.4}
 	for figure, got := range forecast.Fit(run).Predict(standIn(t, 100), run.Age) {
-		calculated := forecast.Figure(figure) == forecast.LossKeys
-		most := map[forecast.Figure]float64{forecast.LossCores: 0.05, forecast.HealCores: 0.05}[forecast.Figure(figure)] // by a line
-		if want := run.Figures[figure]; !calculated && !(math.Abs(got/want-1) < most+1e-9) {
+		if want := run.Figures[figure]; !(math.Abs(got/want-1) < most[figure]+1e-9) {
 			t.Errorf("%v: %v, want %v", forecast.Figure(figure), got, want)
 		}
 	}

@@ -22,34 +22,68 @@ func read(t *testing.T, name string) string {
 	return string(text)
 }
 
-// knownIssues returns the titles of the journal's list, in its groups and order.
-func knownIssues(t *testing.T) string {
-	var list strings.Builder
-	groupOrBug := regexp.MustCompile(`(?m)^(?:## (.*)|- \[(\w+)\])`)
-	for _, match := range groupOrBug.FindAllStringSubmatch(read(t, "journal/bugs/README.md"), -1) {
-		group, id := match[1], match[2]
-		if group != "" {
-			fmt.Fprintf(&list, "\n### %s\n\n", group)
-			continue
-		}
-		file := "journal/bugs/" + id + ".md"
-		title, _, _ := strings.Cut(strings.TrimPrefix(read(t, file), "# "+id+". "), "\n")
-		fmt.Fprintf(&list, "- [%s](%s): %s.\n", id, file, title)
-	}
-	return strings.ReplaceAll(list.String(), "\n\n\n### ", "\n\nNone is open.\n\n### ")
+// A kind is a heading of the journal's list, with the IDs of its bugs.
+type kind struct {
+	heading string
+	bugs    []string
 }
 
-func TestTheReadmeEndsWithEveryOpenBug(t *testing.T) {
-	const heading = "\n## Known issues\n"
+// gravest is how many kinds, at the top of the journal's list, can lose mail or answer wrongly.
+const gravest = 2
+
+func kinds(t *testing.T) (all []kind) {
+	headingOrBug := regexp.MustCompile(`(?m)^(?:## (.*)|- \[(\w+)\])`)
+	for _, match := range headingOrBug.FindAllStringSubmatch(read(t, "journal/bugs/README.md"), -1) {
+		if heading := match[1]; heading != "" {
+			all = append(all, kind{heading: heading})
+			continue
+		}
+		last := &all[len(all)-1]
+		last.bugs = append(last.bugs, match[2])
+	}
+	return all
+}
+
+// titles lists the title of each bug of some kinds, in the journal's order.
+func titles(t *testing.T, kinds []kind) string {
+	var list strings.Builder
+	for _, kind := range kinds {
+		fmt.Fprintf(&list, "\n### %s\n\n", kind.heading)
+		if len(kind.bugs) == 0 {
+			list.WriteString("None is open.\n")
+		}
+		for _, id := range kind.bugs {
+			file := "journal/bugs/" + id + ".md"
+			title, _, _ := strings.Cut(strings.TrimPrefix(read(t, file), "# "+id+". "), "\n")
+			fmt.Fprintf(&list, "- [%s](%s): %s.\n", id, file, title)
+		}
+	}
+	return list.String()
+}
+
+func TestTheReadmeListsEachBugThatLosesMailOrAnswersWrongly(t *testing.T) {
+	const start, end = "\n## Known issues\n", "\n### Other open bugs\n"
 	readme := read(t, "README.md")
-	before, section, _ := strings.Cut(readme, heading)
+	before, section, _ := strings.Cut(readme, start)
 	introduction, _, _ := strings.Cut(section, "\n### ")
-	want := before + heading + introduction + knownIssues(t)
+	_, after, _ := strings.Cut(section, end)
+	want := before + start + introduction + titles(t, kinds(t)[:gravest]) + end + after
 	if *update {
 		if err := os.WriteFile(top+"README.md", []byte(want), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	} else if readme != want {
 		t.Error("the README's known issues are not the journal's: run `go test ./internal/lab/knownbug -update`")
+	}
+}
+
+func TestTheReadmeLinksEachOtherKindOfOpenBug(t *testing.T) {
+	readme := read(t, "README.md")
+	anchor := strings.NewReplacer(" ", "-", ",", "")
+	for _, kind := range kinds(t)[gravest:] {
+		link := "(journal/bugs/README.md#" + anchor.Replace(strings.ToLower(kind.heading)) + ")"
+		if linked := strings.Contains(readme, link); linked != (len(kind.bugs) > 0) {
+			t.Errorf("%q has %d open bugs, so add or delete the README's line with %s", kind.heading, len(kind.bugs), link)
+		}
 	}
 }

@@ -56,7 +56,7 @@ func pathAttacks() []mutant {
 		{
 			"attack: whatever is in an outbox skips the queue",
 			"internal/protocol/outbox/admission.go", " && max(d.asked, entry.Released.Number) == entry.Head.Number", "",
-			machines("LongRunsLeaves"), "honest streams were accepted",
+			inPackage("protocol/outbox", "AFellowHasPlanted"), "it has skipped the queue",
 		},
 		{
 			"attack: what was planted counts against the window",
@@ -71,7 +71,7 @@ func pathAttacks() []mutant {
 		{
 			"attack: a blocked burst must all go first",
 			"internal/protocol/outbox/credit.go", " || b.gone >= 2", "",
-			machines("ABurstBehindTheBreaker"), "call took",
+			inPackage("protocol/outbox", "JoinsABlockedBacklog"), "lets another through: false",
 		},
 		{
 			"attack: new calls take credit that is due to held ones",

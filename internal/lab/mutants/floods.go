@@ -22,7 +22,7 @@ func floodMutants() []mutant {
 	}, {
 		"floods: inboxes that never turn mail away", space,
 		"a.DiskFull || a.inboxes >= closedAt*a.part()-a.part()/2", "a.DiskFull",
-		machines("AHostileMemberCannotFill"), "on a disk of",
+		inPackage("protocol/space", "TestAFillingDisk"), "accepted:true",
 	}, {
 		"floods: a share holds up accepted mail", "internal/protocol/inbox/room.go",
 		"!in.Space.TurnsAway() &&", "in.Space.Room(&a.Stream) > 0 &&",

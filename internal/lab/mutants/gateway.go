@@ -34,7 +34,8 @@ func gatewayMutants() []mutant {
 		},
 		{
 			"gateway: a page counts in another stream than its term's",
-			set, "p.Kind != Termless && p.Term.Stream == stream", "p.Kind != Termless", model, "is sent twice|is lost",
+			set, "p.Kind != Termless && p.Term.Stream == stream", "p.Kind != Termless",
+			inPackage("protocol/keylog", "TestAPageInAnotherStream"), "the key is at stage",
 		},
 		{
 			"gateway: it claims a message that it must sign anew",

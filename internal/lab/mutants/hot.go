@@ -65,7 +65,7 @@ func darkBugs() []mutant {
 	}, {
 		"dark: no turn is forced", "internal/protocol/outage/auditor.go",
 		"|| a.skipped == maxSkipped ", "",
-		inPackage("protocol/core", "Outage/WayRound"), "with a hostile leader",
+		inPackage("protocol/core", "Outage/LostDetours"), "with a hostile leader",
 	}, {
 		"dark: a member signs whatever it hears", "internal/protocol/outage/witness.go",
 		"if w.silent(m.Dark, began) {", "if true {",

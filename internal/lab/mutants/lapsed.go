@@ -75,7 +75,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"forgotten: a receipt for a rival of acknowledged mail", "internal/protocol/inbox/forgotten.go",
 		"if in.Ledger.Holds(inbox, certificate.Position) || ", "if true || ",
-		machines("TestARivalOfAForgottenMessage"), "the rival has a receipt",
+		machines("TestARivalOfAForgottenMessage"), "the true stream does not go on",
 	}, {
 		"forgotten: no receipt for hearsay that was acknowledged", "internal/protocol/stream/unverified.go",
 		"seen.Number >= s.Released.Number {", "true {",
@@ -87,19 +87,19 @@ func lapsedMutants() []mutant {
 	}, {
 		"forgotten: no answer to a longer rival", "internal/protocol/inbox/parcel.go",
 		"case errors.Is(err, mail.ErrConflict) && ", "case false && errors.Is(err, mail.ErrConflict) && ",
-		machines("TestARivalOfAForgottenMessage"), "the rival is accepted",
+		machines("TestARivalOfAForgottenMessage"), "the true stream does not go on",
 	}, {
 		"lapsed: passing over all evidence under an expired key", "internal/protocol/repair/evidence.go",
 		"careful := c.bestEffort() ||", "careful := c.bestEffort() || !ec.atlas.Live(ec.atlas.Own().Key) ||",
-		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+		inPackage("protocol/repair", "TestExpiredEvidence/LeavesAnInbox"), "the inbox has 0 messages",
 	}, {
 		"lapsed: passing over an outbox under an expired key", disputes,
 		"case c.Purpose != CatchUp || !exceeds(w.to, live) || whollyUnverified(w.to):", "case true:",
-		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+		inPackage("protocol/repair", "TestExpiredEvidence/BehindAReceipt"), "it holds the messages after",
 	}, {
 		"lapsed: passing over an outbox behind a gap", disputes,
 		"record, live.Record()) && certified <= live.Head.Number ||", "record, live.Record()) ||",
-		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+		inPackage("protocol/repair", "TestExpiredEvidence/BehindAGap"), "it holds the messages after",
 	}, {
 		"lapsed: believing a receipt before all have been heard", disputes,
 		"forgot && !seen ||", "forgot && !seen && false ||",
@@ -111,11 +111,11 @@ func lapsedMutants() []mutant {
 	}, {
 		"lapsed: never going back for disputed mail", "internal/protocol/repair/survey.go",
 		"ss.revisit(s)", "",
-		machines("TestOldDisksLoseNoMailUnderAnExpiredKey"), "0 inboxes hold the mail",
+		inPackage("protocol/repair", "TestExpiredEvidence/BehindAReceipt"), "it holds the messages after",
 	}, {
 		"lapsed: a member that is not copied again still opposes", disputes,
 		"delete(ss.disputes.shown, member)", "",
-		machines("TestOldDisksLoseNoMailBehindAGapUnderALiveKey"), "a member holds the messages after",
+		inPackage("protocol/repair", "TestExpiredEvidence/FallsSilent"), "it holds the messages after",
 	}, {
 		"reclaim: never asking a source again", "internal/protocol/repair/offers.go",
 		"o.hooks.Question(w.to.Stream, w.to.Head)", "",
@@ -135,7 +135,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"reclaim: certifying again only what has had its receipt", "internal/protocol/outbox/recertify.go",
 		"m.Position.Number > 0 && ", "m.Position.Number > 0 && m.Position.Number <= e.Released.Number && ",
-		machines("TestMailComesBackAlthough"), "0 members hold the mail, and its holder is member",
+		inPackage("protocol/outbox", "IsCertifiedAgainOnRequest"), "it starts no round",
 	}, {
 		"reclaim: a founding reserve offers its mail", "internal/protocol/handoff/giver.go",
 		"return key.Roster.Has(g.env.Self.Key)",
@@ -152,7 +152,7 @@ func lapsedMutants() []mutant {
 	}, {
 		"hearsay: in place of a chain that the member has signed for", "internal/protocol/repair/disputes.go",
 		"if dl.adjoins(live, record) || !forgot && record.Certified.Number == 0 && dl.ledger.Holds(live, record.Released) {", "if false {",
-		machines("TestALeaderCannotTakeAStreamBack"), "has forgotten four messages",
+		inPackage("protocol/repair", "TestExpiredEvidence/DisplacesNoChain"), "it holds the messages after",
 	}, {
 		"disks: copying all that a sibling names", "internal/protocol/repair/copy.go",
 		"c.Purpose == Mirror && cs.space.Overrun(c.bytes)", "false",

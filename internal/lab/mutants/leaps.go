@@ -30,5 +30,25 @@ func leapBugs() []mutant {
 		"leaps: a question to the anchors for each asker", "internal/protocol/trust/inclusions.go",
 		"pause = min(max(use, retryInclusions), renewInclusions)", "pause = time.Second",
 		inPackage("protocol/core", "TestLeap/TheAnchorsLoad"), "leaps took",
+	}, {
+		"leaps: past a live key", "chain/leap.go",
+		"return now.Before(h.Expiry(v.network)) || slices", "return slices",
+		inChain("TestALeapGoesOnly/from_a_live"), "accepted .*, want needs links",
+	}, {
+		"leaps: over a section that is followed", "chain/leap.go",
+		" || slices.Contains(v.keyring.following(), h)", "",
+		inChain("TestAVerifierWalksTheSections"), "accepted .*, want needs links",
+	}, {
+		"leaps: to a key that has expired", "chain/leap.go",
+		"!key.Live(v.network, now) || !v.MayLeap", "!v.MayLeap",
+		inChain("TestALeapGoesOnly/to_an_expired"), "accepted .*, want needs links",
+	}, {
+		"leaps: back to an earlier key", "chain/leap.go",
+		"h.Generation >= key.Generation || !h.Before(key.Key)", "false",
+		inChain("TestALeapGoesOnly/to_an_earlier"), "has replaced its expired rival",
+	}, {
+		"leaps: from none of the verifier's keys", "chain/leap.go",
+		"return leap.From(heads)", "return leap, len(heads) > 0",
+		inChain("TestALeapTakes"), "accepted .*, want needs links",
 	}}
 }

@@ -17,7 +17,7 @@ func oldDiskMutants() []mutant {
 	}, {
 		"a member that is alone believes a store from under an earlier key", "internal/protocol/recovery/recovery.go",
 		"!r.Disk.fresh && r.attainment.outgrown(r.term, decided)", "decided == nil",
-		machines("TestAFounderWithAStoreFromWhenItWasAlone"), "a network of its own",
+		machines("TestALoneMemberGoesOnWithItsOwnStore"), "a network of its own",
 	}, {
 		"only a member that is alone doubts a store from under an earlier key", "internal/protocol/recovery/attainment.go",
 		"len(t.Roster) < max(a.minSeats, 2)", "len(t.Roster) < 2",

@@ -22,11 +22,6 @@ func orderMutants() []mutant {
 			inPackage("protocol/core", "ALiarHasNoNewStream"), "members vote for the new stream",
 		},
 		{
-			"order: a member lets a new stream overtake accepted mail",
-			"internal/protocol/stream/others.go", "box.Certified.Number > 0", "false",
-			inPackage("protocol/core", "WhileAcceptedMailIsSlow"), "is told",
-		},
-		{
 			"order: a client shows a message whose rank is unchecked",
 			"internal/protocol/clientcore/hold.go", "if s.ordered {", "if false {",
 			client("OpenTogether"), "read [0-9]+",
@@ -109,12 +104,12 @@ func orderMutants() []mutant {
 		{
 			"order: a client lets a rank pass on less than a quorum's word",
 			"internal/protocol/clientcore/rank_check.go", "[len(t.clears)-t.roster.Quorum()]", "[len(t.clears)-1]",
-			client("OpenTogether"), "read [0-9]+",
+			inPackage("protocol/clientcore", "TestOnlyAQuorumClearsARank"), "4 members of 7 clear 3",
 		},
 		{
 			"order: a client overtakes mail that awaited its receipt when it started",
 			history, " && !h.awaited[recipient]", "",
-			client("WithAFasterClock"), "read .*, want",
+			client("AnEarlierOneLeftAccepted"), "read .*, want",
 		},
 		{
 			"order: a stream that was dropped goes on past another's turn",
@@ -223,7 +218,7 @@ func orderMutants() []mutant {
 		},
 		{
 			"order: a reader takes streams as they come",
-			order, "passed || unordered ||", "true ||",
+			order, "passed || unordered ||", "passed || unordered || true ||",
 			client("CannotReorder"), "read .*, want",
 		},
 		{
@@ -269,8 +264,8 @@ func orderMutants() []mutant {
 		{
 			"order: questions multiply with the backlog",
 			"internal/protocol/clientcore/quorum_read.go",
-			"r.open < cmp.Or(r.most, maxRounds)", "0 < cmp.Or(r.most, maxRounds)",
-			client("DoNotMultiply"), "a member has 20. questions",
+			"maxRounds = 64", "maxRounds = 6400",
+			client("DoNotMultiply"), "a member has 1?[0-9]+ questions",
 		},
 		{
 			"order: a client takes a member's word for the others'",

@@ -48,5 +48,53 @@ func registers() []mutant {
 		"register: anchors keep requests for a refounding to themselves", keeper + "hearing.go",
 		"m.Census); news {", "m.Census); news && false {",
 		anchors("TestARefounding"), "it keeps",
+	}, {
+		"register: one anchor makes an entry", "chain/register.go",
+		"n.VerifyAtLeast(terms.Threshold, terms.Signers(), EntryDigest", "n.VerifyAtLeast(1, terms.Signers(), EntryDigest",
+		inChain("TestAnEntryTakes"), "too few anchors: the entry is accepted",
+	}, {
+		"register: an entry succeeds a live key", "chain/refound.go",
+		"known && !now.Before(parent.Expiry(n))", "known",
+		inChain("TestAnEntryStandsIn"), "the anchors alone have succeeded",
+	}, {
+		"register: a key stays bound to anchors that have retired", "chain/register.go",
+		"if !now.Before(n.revisions[i].Retires) {", "if false {",
+		inChain("TestAKeyIsBound"), "anchors that have retired",
+	}, {
+		"register: a refounding seats a stranger", "chain/link.go",
+		"s.Kind == Refound && len(s.Children[0].Added) > 0", "false",
+		inChain("TestARefoundingTakes"), "with a stranger",
+	}, {
+		"register: a claim needs no intents", keeper + "judge.go",
+		"claim.Check(j.env.Net); err != nil", "claim.Check(j.env.Net); false",
+		anchors("TestALiveKey/NeedsAQuorums"), "the anchors have signed",
+	}, {
+		"register: an anchor keeps an entry unchecked", keeper + "keeper.go",
+		"m.Check(k.env.Net, k.env.Now); err != nil", "m.Check(k.env.Net, k.env.Now); false",
+		anchors("KeepsNoEntry"), "the anchors have signed",
+	}, {
+		"register: a live key's successor gets checkpoints", keeper + "keeper.go",
+		"r.stage == final && !e.Now.Before(r.Parent.Expiry(n)) && ", "",
+		anchors("TestALiveKey/GetsNoCheckpoint"), "the child of a live key",
+	}, {
+		"register: an anchor signs before its record is on disk", keeper + "keeper.go",
+		"e.Promise(chain.Contact{Key: to}, signed)", "e.Send(chain.Contact{Key: to}, signed)",
+		anchors("WaitsForItsDisk"), "the turn has promises for",
+	}, {
+		"register: an anchor forgets its votes", keeper + "hearing.go",
+		"h.book.putVotes(h.key.Ref, out.Record)", "",
+		anchors("TestACopyHas"), "signed rivals",
+	}, {
+		"register: an anchor votes before the others can show an entry", keeper + "hearing.go",
+		"h.env.Now.Sub(h.opened) >= inquiry", "true",
+		anchors("TimeToShowAnEntry"), "signed a rival",
+	}, {
+		"register: anyone may ask for a refounding in a member's name", keeper + "stall.go",
+		"!word.Says(n, entry.Stalled, s.key.Ref.ID, now)", "false",
+		anchors("InAMembersName"), "three of seven",
+	}, {
+		"register: a refounding may leave out members that ask", keeper + "stall.go",
+		"enough && dropsNoAsker && ", "enough && (dropsNoAsker || true) && ",
+		anchors("LeavesOutNoMember"), "it keeps",
 	}}
 }

@@ -31,7 +31,7 @@ func rescues() []mutant {
 	}, {
 		"rescue: a survey believes only former members", finding,
 		"!s.witnessed(now, step, key)", "true",
-		simulated("TestOperatorsFollowTheManual/OnlyOne/0_0_0_1"), "disputed",
+		inPackage("protocol/rescue/survey", "TestFormerMembersCastNoDoubt"), "disputed: true",
 	}, {
 		"rescue: no section keeps a checkpoint for an anchor", "internal/protocol/trust/checkpoints.go",
 		"!recent(own.Key) || ", "len(terms.Anchors) > 1 || ",

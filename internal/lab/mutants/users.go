@@ -46,7 +46,7 @@ func userMutants() []mutant {
 		users, "the stamped receipt of",
 	}, {
 		"users: a queue forgets a job's end", core + "jobs.go",
-		"if !q.acknowledge(j.Stream.Sender, j) {", "if !q.acknowledge(j.Stream.Sender, j) && false {",
+		"if !q.acknowledge(j.Stream.From(), j) {", "if !q.acknowledge(j.Stream.From(), j) && false {",
 		simulated("TestSeedsOfJobs"), "after its end was saved",
 	}, {
 		"users: a queue lets a job go before the dead list has it", core + "jobs.go",

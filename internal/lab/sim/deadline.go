@@ -19,7 +19,8 @@ import (
 //   - Bad weather is everywhere, and so every message meets it.
 //   - A sender that holds no live key of its own section needs the anchors, who may be anywhere and ask
 //     anyone. For so long its messages meet every outage.
-//   - With the register, a section that has sealed needs the anchors too. So they are on every message's way.
+//   - With the register, a section needs the anchors from its seal to its next key, and once its key has expired.
+//     Only for so long do its messages meet the anchors' outages.
 
 const (
 	// Deadline is the time that P4 allows, from a message's posting or the last outage that it met.
@@ -86,7 +87,7 @@ func (dl *deadlines) survey() (troubled bool) {
 	}
 	for _, head := range w.ledger.heads {
 		lapsed := slices.ContainsFunc(excused, func(l lapse) bool { return l.section.Overlaps(head.Prefix) })
-		if side, working := dl.side(head); lapsed || !working || dl.lacksAnchors(side) {
+		if side, working := dl.side(head); lapsed || !working || dl.awaitsAnchors(head, side) {
 			head.troubled = w.now
 		}
 	}
@@ -101,10 +102,9 @@ func (dl *deadlines) disturb(nodes []*Node) {
 	for _, n := range nodes {
 		struck[w.byKey[n.Contact.Key]] = true // a twin has its original's seat
 	}
-	anchors := w.setup.Register && slices.ContainsFunc(nodes, func(n *Node) bool { return w.byKey[n.Contact.Key].anchor })
 	for _, head := range w.ledger.heads {
 		seated := func(e *entry) bool { return w.ledger.count(e.Key, func(n *Node) bool { return struck[n] }) > 0 }
-		if anchors || seated(head) || slices.ContainsFunc(w.ledger.awaited(head), seated) {
+		if seated(head) || slices.ContainsFunc(w.ledger.awaited(head), seated) {
 			head.troubled = w.now
 		}
 	}

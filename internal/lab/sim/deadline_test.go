@@ -52,6 +52,43 @@ func TestOnlyAnOutageThatAMessageMeetsExcusesIt(t *testing.T) {
 	}
 }
 
+// Mail goes from 10 to 11, and all the anchors are in 00. The recipient's section stops as it would from a bug, or seals.
+func TestTheAnchorsExcuseOnlyASectionThatNeedsThem(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		away            int
+		sealed, excused bool
+	}{
+		"one anchor goes":               {1, false, false},
+		"two anchors go":                {2, false, false},
+		"two anchors go, and it sealed": {2, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := strickenSetup(Small(), []int{0, 1, 2, 3})
+			setup.Register, setup.untimed = true, false
+			w := strickenFrom(t, setup, 7, "00", "01", "10", "11")
+			s := w.NewApp(Prefix("10")).Open(w.NewApp(Prefix("11")))
+			w.Run(10 * time.Second)
+			var away *Outage
+			leave := func() { away = w.PowerOff(w.nodes[:c.away]...) }
+			if c.sealed {
+				w.ambushOnce("Preview", "11", leave)
+				w.Await("the ambush", w.Network.Params.Lifetime, func() bool { return away != nil })
+			} else {
+				for _, n := range w.Members(s.to.Address) {
+					n.machine = inert{}
+				}
+				w.After(Deadline/2, leave)
+			}
+			s.Send(1, 100)
+			w.Run(Deadline + 2*time.Second)
+			if late := w.failed() && w.violation.Promise == Timely; late == c.excused || s.Pending() == 0 {
+				t.Errorf("%d messages wait, and the checks say %v", s.Pending(), w.violation)
+			}
+		})
+	}
+}
+
 func TestARunThatNeedsTheDeadRaisedIsNoPass(t *testing.T) {
 	t.Parallel()
 	w := fourSmallSections()

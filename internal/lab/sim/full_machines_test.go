@@ -101,3 +101,27 @@ func TestFullMachines(t *testing.T) {
 		}
 	})
 }
+
+// This is busy-partition.json at a fifth of its size. The same backlog comes once as a burst, and once from a partition.
+func TestAPartitionsBacklogDrainsLikeABurst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
+	t.Parallel()
+	const from, until = 20, 45
+	w := workloadtest.Shipped(t, "busy-partition")
+	w.Nodes, w.Machines, w.Rate, w.Duration, w.History = 54, 1, 15, 60, workload.History{}
+	w.Senders.Count, w.Recipients.Count = 500, 70
+	w.Faults[0].At, w.Faults[1].At = from, until
+	drained := func(w *workload.Workload) (receipts int64) {
+		r := runWorkload(t, w, sim.Rig{Cores: 0.7, ClientCores: 4, CoresFrom: time.Second, Until: time.Minute})
+		return r.Timeline[4].Receipts + r.Timeline[5].Receipts // from 40 s to 60
+	}
+	burst := *w
+	burst.Faults, burst.Bursts = nil, slices.Concat(w.Bursts, []workload.Burst{
+		{At: from, For: until - from - 1, Times: 0.01}, {At: until - 1, For: 1, Times: until - from},
+	})
+	healed, control := drained(w), drained(&burst)
+	knownbug.Expect(t, "CA1", "after the healing", knownbug.If(
+		healed < control/2, "%d receipts came in 15 s after the healing, and %d after a burst", healed, control))
+}

@@ -118,3 +118,51 @@ func acceptedFor(to *App) (accepted []mail.Position) {
 	}
 	return accepted
 }
+
+// liftStaller is a member that ignores a lift's question, if fewer than a third have done so.
+type liftStaller struct {
+	core.Machine
+	node     *Node
+	stallers map[*Node]bool
+	most     int
+}
+
+func (s liftStaller) Step(now time.Time, in core.Input) {
+	if c, ok := in.(core.Call); ok {
+		question, _ := c.Request.(call.Receipt)
+		if question.Absent != 0 && (s.stallers[s.node] || len(s.stallers) < s.most) {
+			s.stallers[s.node] = true
+			return
+		}
+	}
+	s.Machine.Step(now, in)
+}
+
+// The first eight members that the client asks turn out to be the hostile ones.
+func TestALiftIsInTimeBesideASilentThird(t *testing.T) {
+	t.Parallel()
+	w := New(Setup{
+		Seed: 1, Params: Full(), Sections: []Section{{Prefix("*"), 25}}, Anchors: 1,
+		Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true, Options: Options{Ranked: true},
+	})
+	w.Run(time.Second)
+	stallers := map[*Node]bool{}
+	for _, n := range w.nodes {
+		n.machine = liftStaller{n.machine, n, stallers, 8}
+	}
+	from, to := w.NewApp(Prefix("*")), w.NewApp(Prefix("*"))
+	slow, fast := from.Open(to), from.Open(to)
+	otherClient := &clientcore.Identity{Secret: from.identity.Secret, Resend: from.identity.Resend}
+	fast.core = from.machine.OpenStream(otherClient, fast.name, nil)
+	fast.core.Owner = fast
+	slow.Send(1, 100)
+	w.Drain()
+	fast.core.NextRank(w.Now().Add(time.Minute))
+	fast.Send(1, 100)
+	w.Drain()
+	slow.Send(1, 100)
+	if w.Drain(); w.failed() || len(stallers) < 8 {
+		t.Errorf("%d members were silent, and the checks say %v", len(stallers), w.violation)
+	}
+	t.Log("the lifted message took", slow.Slowest())
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	register "github.com/lanternet/lanternet/internal/protocol/register/entry"
 )
 
@@ -87,8 +88,11 @@ func (mx *mixer) crashWithin(head *entry, most int) {
 func (op *operator) standBy() {
 	w := op.w
 	params := &w.Network.Params
-	if w.ledger.stalled() != nil {
-		w.runUntil(params.Lifetime+3*register.Patience(w.Network)+Deadline, func() bool { return w.ledger.stalled() == nil })
+	mended := func() bool { return w.ledger.stalled() == nil && !w.deadlines.awaitsExpiry() }
+	if !mended() {
+		w.runUntil(params.Lifetime+3*register.Patience(w.Network)+Deadline, mended)
+		// The anchors and the neighbours have the time that P4 allows, to hear of the new key.
+		w.runUntil(Deadline, func() bool { return len(op.lapses()) == 0 })
 	}
 }
 
@@ -101,12 +105,24 @@ func (dl *deadlines) awaitsExpiry() bool {
 	return dl.w.setup.Register && slices.ContainsFunc(dl.w.ledger.heads, waits)
 }
 
-// lacksAnchors reports whether a section in some part of the network needs anchors, and too few are at work there.
+// awaitsAnchors reports whether a section needs its next key to go on, and too few anchors are at work on its side.
+func (dl *deadlines) awaitsAnchors(head *entry, side string) bool {
+	return dl.w.setup.Register && dl.lacksAnchors(side) && dl.needsNextKey(head)
+}
+
+// needsNextKey reports whether a key has expired, or has no quorum but with honest members that have sealed it.
+func (dl *deadlines) needsNextKey(head *entry) bool {
+	w := dl.w
+	unsealed := w.ledger.count(head.Key, func(n *Node) bool {
+		status, _ := n.Status()
+		return n.counts(head, false) && n.fit() && status.Stage != call.Sealed
+	})
+	return !head.Live(w.Network, w.Now()) || unsealed < head.Roster.Quorum()
+}
+
+// lacksAnchors reports whether too few anchors are at work in some part of the network to enter a link.
 func (dl *deadlines) lacksAnchors(side string) bool {
 	w := dl.w
-	if !w.setup.Register {
-		return false
-	}
 	terms, working := w.Network.Latest(), 0
 	for _, anchor := range terms.Anchors {
 		if n := w.byKey[anchor.Key]; n.fit() && !n.attacking() && dl.sideOf(n) == side {

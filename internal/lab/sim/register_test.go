@@ -131,6 +131,24 @@ func TestTheRegisterRefounds(t *testing.T) {
 		s.exchange(s.untilRefounded())
 		s.finishUnaided(1)
 	})
+	t.Run("FarFromTheAnchors", func(t *testing.T) { // The run ends with the refounding, whose link is then on its way.
+		t.Parallel()
+		setup := strickenSetup(Small(), []int{0, 1, 2, 3})
+		setup.Register, setup.Latency = true, 300*time.Millisecond
+		s := strickenFrom(t, setup, 7, "0", "1")
+		crash(s.lose(map[string]int{"1": 3}))
+		s.Heal()
+		s.finishUnaided(1)
+	})
+	t.Run("RestartBesideTheDeadAsTheRunEnds", func(t *testing.T) {
+		t.Parallel()
+		s := newRegistered(t, Small(), 7, "0", "1")
+		crash(s.lose(map[string]int{"1": 2}))
+		s.Kill(s.Members(Prefix("1").First())...)
+		s.send()
+		s.Heal()
+		s.finishUnaided(1)
+	})
 	t.Run("RestartBesideTheDead", func(t *testing.T) {
 		t.Parallel()
 		s := newRegistered(t, Full(), 25, "")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -70,4 +71,20 @@ func TestARestoredFileGoesOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The copy signs a burst just before it could hear of the original's lift. Five of these 27 timings met that.
+func TestARestoredFileDoesNotWaitForItsReader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes up to 27 runs")
+	}
+	t.Parallel()
+	const ms = time.Millisecond
+	var waited error
+	for i := 0; i < 27 && waited == nil; i++ {
+		step := func(digit int) time.Duration { return time.Duration(i / digit % 3) }
+		c := restoredFile{backup: (320 + 40*step(9)) * ms, outranking: (320 - 40*step(3)) * ms, kill: (780 + 80*step(1)) * ms}
+		waited = knownbug.If(c.run(t), "%+v has waited for its reader", c)
+	}
+	knownbug.Expect(t, "US1", "has waited for its reader", waited)
 }

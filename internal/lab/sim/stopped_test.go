@@ -7,11 +7,10 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 )
 
-// These scenarios stop a section in ways for which no cure is known that keeps P2. Each demands a receipt all the same.
+// These scenarios stop a section in ways for which no cure is known that keeps P2. The safe answer is to wait.
 
 // receiptInTime sends one message, and says if it has no receipt by the deadline.
 func receiptInTime(w *World, t *testing.T, s *Stream) error {
@@ -24,13 +23,6 @@ func receiptInTime(w *World, t *testing.T, s *Stream) error {
 		return fmt.Errorf("no receipt has come; the nodes are %v", w.stages())
 	}
 	return nil
-}
-
-func TestASectionGoesOnThatHasLostTwelveOfTwentyFive(t *testing.T) {
-	t.Parallel()
-	w, s := losses["twelve gone"](t)
-	w.Run(5 * time.Minute)
-	knownbug.Expect(t, "KN11", "no receipt has come", receiptInTime(w, t, s))
 }
 
 // To the survivors, the twelve might be only cut off, and signing with liars.
@@ -54,7 +46,7 @@ func TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder(t *testing.T) {
 }
 
 // Eight of 25 answer every probe and roll call, and sign nothing else. Then one honest member crashes.
-func TestASectionOutlivesAHostileThirdAndOneCrash(t *testing.T) {
+func TestAHostileThirdAndOneCrashLeaveNoQuorum(t *testing.T) {
 	t.Parallel()
 	w, s := sectionsOf25(1, 5, "*", "*", "*")
 	members := w.ordinary("*")
@@ -65,11 +57,13 @@ func TestASectionOutlivesAHostileThirdAndOneCrash(t *testing.T) {
 	}
 	members[8].Crash()
 	w.Run(5 * time.Minute)
-	knownbug.Expect(t, "K24", "no receipt has come", receiptInTime(w, t, s))
+	if receiptInTime(w, t, s) == nil {
+		t.Error("16 of 25 have given a receipt")
+	}
 }
 
 // Keys live for ten minutes here. The operator's checkpoint must heal what does not heal by itself.
-func TestAnOutageLongerThanAKeysLifeHealsByItself(t *testing.T) {
+func TestAnOutageLongerThanAKeysLifeWaitsForACheckpoint(t *testing.T) {
 	t.Parallel()
 	for name, strike := range map[string]func(*World, ...*Node) *Outage{"a partition": (*World).Partition, "a power cut": (*World).PowerOff} {
 		for _, length := range []time.Duration{5 * time.Minute, 15 * time.Minute} {
@@ -85,7 +79,9 @@ func TestAnOutageLongerThanAKeysLifeHealsByItself(t *testing.T) {
 				w.Run(time.Minute)
 				err := receiptInTime(w, t, s)
 				if length > w.Network.Params.Lifetime {
-					knownbug.Expect(t, "K26", "no receipt has come", err)
+					if err == nil {
+						t.Error("a key was trusted on the word of one that has expired")
+					}
 					w.Revive()
 					w.Run(time.Minute)
 					err = receiptInTime(w, t, s)
@@ -99,7 +95,7 @@ func TestAnOutageLongerThanAKeysLifeHealsByItself(t *testing.T) {
 }
 
 // Nobody renews the network file, and the nodes run on. A client then starts that has only that file.
-func TestANewClientStartsAfterTheNetworkFileHasExpired(t *testing.T) {
+func TestANewClientTrustsNoExpiredNetworkFile(t *testing.T) {
 	t.Parallel()
 	w := shortLived(1, 1, 1, "0", "1")
 	publish(w, w.nodes[0], func(terms *chain.Terms) { terms.Expires = chain.Millis(w.Now().Add(5 * time.Minute)) })
@@ -109,5 +105,7 @@ func TestANewClientStartsAfterTheNetworkFileHasExpired(t *testing.T) {
 		t.Fatal("before it expires:", err)
 	}
 	w.Run(20 * time.Minute)
-	knownbug.Expect(t, "K27", "no receipt has come", start())
+	if start() == nil {
+		t.Error("a new client has trusted the anchors of an expired file")
+	}
 }

@@ -140,6 +140,49 @@ func TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed(t *testing.T) {
 	}
 }
 
+// Members that have lost the whole list of devices refuse none of them, and have a cursor for none.
+func TestAFlushEndsThoughTheListOfDevicesWasRolledBack(t *testing.T) {
+	t.Parallel()
+	us := fewUsers(1, 2)
+	w, recipient := us.w, us.all[0]
+	first, away, sender := recipient.addDevice(), recipient.addDevice(), us.all[1].addDevice()
+	do := func(d *userDevice, job func()) {
+		d.session.do(job)
+		w.Run(10 * time.Second)
+	}
+	exchange := func() {
+		do(sender, func() { sender.session.sender.write(recipient, 8, false) })
+		do(first, func() { first.session.reader.read(true, 1, 0) })
+	}
+	w.Run(time.Second)
+	for _, n := range w.nodes {
+		n.Backup()
+	}
+	do(first, first.session.enrol)
+	do(away, away.session.addDevice)
+	exchange()
+
+	down := w.Kill(w.nodes...)
+	for _, n := range w.nodes {
+		n.RollBack()
+		n.forgot = -1
+	}
+	down.Heal()
+	us.disasters, us.ruined = 1, w.now
+	w.Run(10 * time.Second)
+	exchange()
+	s, flushed := first.session, false
+	if !s.identity.Device.Shared() || !first.acked[us.letters[1]] {
+		t.Fatalf("device %v has not read the letter under the lost list: %v", s.identity.Device, s.reader.failure)
+	}
+	s.do(func() {
+		s.step(clientcore.Confirm{Identity: &s.identity, Task: s.succeeds("flush", func() { flushed = true })})
+	})
+	if w.Run(time.Minute); !flushed || w.failed() {
+		t.Errorf("flushed: %v; %v", flushed, w.violation)
+	}
+}
+
 func TestCopiesOfAGatewayGrantEachKeyOnce(t *testing.T) {
 	t.Parallel()
 	w := fewUsers(1, 0).w

@@ -26,7 +26,8 @@ func (n *Node) utilization() (reading core.Utilized, due bool) {
 	if last.since == 0 {
 		return reading, false
 	}
-	reading.Busy = load.Share(max((h.worked-last.worked)/time.Duration(h.cores), last.disk), period)
+	reading.CPUs = load.Share((h.worked-last.worked)/time.Duration(h.cores), period)
+	reading.Busy = max(reading.CPUs, load.Share(last.disk, period))
 	if h.speed > 0 {
 		reading.Own = load.Share(n.process.utilized.own-last.own, time.Duration(float64(period)*float64(h.cores)*h.speed))
 	}

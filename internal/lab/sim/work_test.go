@@ -29,7 +29,7 @@ func TestTheWorkForAMessage(t *testing.T) {
 	}
 	warm := r.Stretches[0]
 	for name, want := range map[string]float64{
-		report.Frames: 50.8, report.Rounds: 1.026, report.Syncs: 19.65, report.Checks: 132.4, report.Calls: 3.06,
+		report.Frames: 50.8, report.Rounds: 1.026, report.Syncs: 19.65, report.Checks: 132.4, report.Calls: 2.31,
 	} {
 		if got := float64(warm.Counts[name]) / float64(warm.Receipts); math.Abs(got/want-1) > tolerance {
 			t.Errorf("a message takes %.4g %s, and took %v", got, name, want)

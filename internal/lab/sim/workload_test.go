@@ -134,14 +134,16 @@ func healBacklog(t *testing.T, cores float64, draw int64) *report.Report {
 }
 
 // The backlog is more than the machine can carry in 30 s.
-func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
+func TestABacklogOfOver30SecondsArrivesWhole(t *testing.T) {
 	t.Parallel()
 	r := healBacklog(t, 0.25, 0)
 	late := r.ViolationCounts[judge.Late]
 	if delete(r.ViolationCounts, judge.Late); len(r.ViolationCounts) > 0 || r.Delivered != r.Sent {
 		t.Error("the backlog did not drain")
 	}
-	knownbug.Expect(t, "RC2", "were late", knownbug.If(late > 0, "%d of %d messages were late", late, r.Sent))
+	if late == 0 {
+		t.Errorf("none of %d messages was reported as late, so the machine is too large for this test", r.Sent)
+	}
 }
 
 // The calls that wait cost more than all that the machine has. This is `make heal`.

@@ -7,7 +7,7 @@ import (
 
 // HasRoom reports whether the machine has the cores for several heavy tests at once.
 func HasRoom() bool {
-	const cores = 16 // as in the Makefile
+	const cores = 8 // as in the Makefile
 	return runtime.NumCPU() >= cores
 }
 

@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -71,6 +72,7 @@ func playRole(role string, args []string) {
 	c := must(client.Open(client.Config{
 		Network: must(node.ReadNetwork(os.Getenv("LANTERNET_NETWORK"))),
 		Secret:  must(node.ReadKey(filepath.Join(dir, "identity.key"))), Dir: filepath.Join(dir, "library"), Via: os.Getenv(viaVariable),
+		Grant: grantIn(dir),
 	}))
 	emit := func(value any) { must(os.Stdout.Write(append(must(json.Marshal(value)), '\n'))) }
 	switch role {
@@ -79,6 +81,8 @@ func playRole(role string, args []string) {
 			emit(letter{must(l, err).From, l.Proof.String(), l.Missed, l.Encrypted, l.Payload})
 			must(0, c.Ack(l))
 		}
+	case "worker":
+		playWorker(ctx, c)
 	case "finisher":
 		for _, sending := range c.Pending() {
 			must(sending.Delivered(ctx))
@@ -116,6 +120,7 @@ type recorder struct {
 	reading    context.Context
 	senders    sync.WaitGroup
 	readers    sync.WaitGroup
+	darkUntil  atomic.Int64 // until when no node may answer, in Unix nanoseconds
 
 	mu     sync.Mutex
 	events []event

@@ -58,8 +58,8 @@ func TestCrowdsOfNewClientsAreServedWhileNodesAndAnchorsFail(t *testing.T) {
 	})
 }
 
-// appointAnchors revises the network file, so that some more members are anchors. It returns all of them.
-func (f *fleet) appointAnchors(count int) []*peer {
+// appointAnchors revises the network file, so that some more members are anchors, with further flags. It returns all anchors.
+func (f *fleet) appointAnchors(count int, terms ...string) []*peer {
 	anchors, draft := f.peers[:1+count], filepath.Join(f.dir, "revised.json")
 	revise := []string{"network", "revise", "--network", f.networkFile(), "--file", draft}
 	for _, p := range anchors[1:] {
@@ -69,7 +69,7 @@ func (f *fleet) appointAnchors(count int) []*peer {
 		f.start(p)
 		f.mustBeReady(p)
 	}
-	f.succeed(revise...)
+	f.succeed(append(revise, terms...)...)
 	f.succeed("network", "sign", draft, "--key", filepath.Join(f.dir, "net", "offline.key"), "--yes")
 	f.succeed("network", "publish", draft, "--node", anchors[0].API)
 	for end, revised := time.Now().Add(patience), 0; revised < len(f.peers); time.Sleep(200 * time.Millisecond) {

@@ -83,6 +83,7 @@ type fleet struct {
 	transport *api.Transport
 	began     time.Time
 	peers     []*peer // the first is the anchor
+	nodeFlags []string
 }
 
 type peer struct {
@@ -211,7 +212,7 @@ func (f *fleet) start(peers ...*peer) {
 		log := must(os.OpenFile(filepath.Join(f.dir, fmt.Sprintf("node-%03d.log", p.ID)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 		cmd := f.command(f.program, "node", "--dir", p.dir, "--network", f.networkFile(),
 			"--listen", p.Endpoint, "--api", strings.TrimPrefix(p.API, "http://"), "--admin", "off")
-		cmd.Env = append(cmd.Env, clockVariable+"="+f.clock(p))
+		cmd.Args, cmd.Env = append(cmd.Args, f.nodeFlags...), append(cmd.Env, clockVariable+"="+f.clock(p))
 		exited := make(chan struct{})
 		cmd.Stderr, p.cmd, p.exited = log, cmd, exited
 		p.mayExit.Store(false)

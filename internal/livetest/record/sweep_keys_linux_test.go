@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
@@ -18,10 +19,15 @@ import (
 // It is off because such devices have no order among them, which the sweep could then not demand.
 var sweepKeys = flag.Bool("keys", false, "give the sweep's devices keys of their own, and have the lost ones go on as thieves")
 
+func TestHistoriesOfRevocableDevicesKeepThePromises(t *testing.T) {
+	long(t)
+	sweep(emptyFleet(t), must(os.Executable()), *seed, true)
+}
+
 const grantFile = "grant.txt"
 
 // keyed reports whether a user's devices have keys of their own. The worker's have not, since it needs a dead list.
-func (u *user) keyed() bool { return *sweepKeys && u.name != worker }
+func (u *user) keyed() bool { return u.keys && u.name != worker }
 
 // own runs `devices` where the identity's key is.
 func (u *user) own(flags ...string) (stdout string) {

@@ -51,12 +51,12 @@ func TestSweep(t *testing.T) {
 		t.Run(fmt.Sprint(*seed+i), func(t *testing.T) {
 			f := emptyFleet(t)
 			f.program = cmp.Or(program, f.program)
-			sweep(f, puppet, *seed+i)
+			sweep(f, puppet, *seed+i, *sweepKeys)
 		})
 	}
 }
 
-func sweep(f *fleet, puppet string, seed uint64) {
+func sweep(f *fleet, puppet string, seed uint64, keys bool) {
 	typeScript()
 	params := realParams()
 	params.MinSeats, params.SplitSeats, params.MaxSeats = 4, 5, 8
@@ -65,7 +65,7 @@ func sweep(f *fleet, puppet string, seed uint64) {
 	playing, stop := context.WithCancel(f.Context())
 	var plays sync.WaitGroup
 	for shift := range kinds {
-		play := func(f *fleet) { newCast(f, puppet, shift).play(history) }
+		play := func(f *fleet) { newCast(f, puppet, shift, keys).play(history) }
 		plays.Go(func() { f.run(kinds[shift]+"-first", play) })
 	}
 	go func() { plays.Wait(); stop() }()
@@ -154,6 +154,7 @@ func drawHistory(random *rand.Rand, length int) (history []step) {
 type cast struct {
 	*recorder
 	puppet  string // the Go client's program
+	keys    bool   // devices have their own
 	users   []*user
 	sent    sync.Map // of *sentMessage, by label
 	arrived sync.Map // the IDs that were read
@@ -171,11 +172,11 @@ type user struct {
 	made       int
 }
 
-func newCast(f *fleet, puppet string, shift int) *cast {
+func newCast(f *fleet, puppet string, shift int, keys bool) *cast {
 	f.dir = filepath.Join(f.dir, kinds[shift]+"-first")
 	f.check(os.MkdirAll(filepath.Join(f.dir, "net"), 0o700))
 	f.copyDir(filepath.Join(f.dir, "..", "net", "network.json"), f.networkFile())
-	c := &cast{recorder: &recorder{fleet: f}, puppet: puppet}
+	c := &cast{recorder: &recorder{fleet: f}, puppet: puppet, keys: keys}
 	c.ids.recorder = c.recorder
 	for i, name := range userNames {
 		c.name(name, fmt.Sprint(i%2))

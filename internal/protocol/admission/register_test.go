@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -166,7 +165,7 @@ func TestAHostileAnchorCannotMakeUpThatASlotIsTaken(t *testing.T) {
 }
 
 // Those that are heard see just what they would after a power cut beside one dead anchor, or at the start of a network, when they must go on.
-func TestAnchorsThatAllRestartSignNoSlotTwice(t *testing.T) {
+func TestAnchorsThatAllRestartGoOnWithWhatTheyRemember(t *testing.T) {
 	b, ip := newBench(t), ticket.IP{198, 51, 100, 1}
 	b.cut = absent
 	b.draws(b.certify(quorum.PublicKey{1}, ip, 3), forgetful)
@@ -175,11 +174,9 @@ func TestAnchorsThatAllRestartSignNoSlotTwice(t *testing.T) {
 	b.start(hostile, kv.NewMemory())
 	b.start(forgetful, kv.NewMemory())
 	b.exchange()
-	var err error
-	if b.draws(b.certify(quorum.PublicKey{2}, ip, 3), forgetful) {
-		err = errors.New("a second claim has been drawn for the slot")
+	if !b.draws(b.certify(quorum.PublicKey{2}, ip, 3), forgetful) {
+		t.Error("three anchors of four issue no ticket after a restart")
 	}
-	knownbug.Expect(t, "DK7", "a second claim", err)
 }
 
 func TestAnAnchorGoesOnWithoutOneThatItsOperatorHasGivenUp(t *testing.T) {

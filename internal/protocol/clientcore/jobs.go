@@ -15,6 +15,7 @@ import (
 // An acknowledgement covers all of a sender's earlier letters, but jobs end in any order. So a WorkQueue saves which
 // jobs have ended, and acknowledges only each sender's ended prefix. The mailbox holds every other job, and the loss
 // of the records only repeats jobs. A dead job ends once its copy has a receipt from the dead list: see jobs_dead.go.
+// A sender is an identity here, and not a device's key, because an acknowledgement covers all of the identity's devices.
 
 const (
 	// GroupAttempts is how often a job with a group is lent by default. Any other is lent until it is finished.
@@ -124,7 +125,7 @@ type JobEffects[L any] struct {
 type WorkQueue[L any] struct {
 	attempts int
 	lines    map[lineKey][]*Job[L]          // each starts with a job that has not ended
-	unacked  map[quorum.PublicKey][]*Job[L] // by the stream's sender, in the order of arrival
+	unacked  map[quorum.PublicKey][]*Job[L] // by the stream's identity, in the order of arrival
 	saved    map[quorum.Hash]savedJob       // the records whose letters have yet to come in this run
 	gone     map[mail.Stream]uint64         // so far some streams have left the mailbox
 	turns    jobTurns[L]
@@ -174,7 +175,7 @@ func (q *WorkQueue[L]) isSpent(j *Job[L]) bool {
 func (q *WorkQueue[L]) Add(now time.Time, j *Job[L], isDead bool) {
 	q.serial++
 	j.serial, q.held = q.serial, q.held+j.Size+JobOverhead
-	q.unacked[j.Stream.Sender] = append(q.unacked[j.Stream.Sender], j)
+	q.unacked[j.Stream.From()] = append(q.unacked[j.Stream.From()], j)
 	if saved, known := q.saved[j.Position.Hash]; known && !j.Provisional {
 		j.progress = saved.progress
 		delete(q.saved, j.Position.Hash)
@@ -266,7 +267,7 @@ func (j *Job[L]) mustBe(state jobState) {
 
 func (q *WorkQueue[L]) end(now time.Time, j *Job[L]) {
 	q.markEnded(j)
-	if !q.acknowledge(j.Stream.Sender, j) {
+	if !q.acknowledge(j.Stream.From(), j) {
 		q.save(j)
 	}
 	q.advance(now, j.line())
@@ -342,7 +343,7 @@ func (q *WorkQueue[L]) Forget(now time.Time, numbers map[mail.Stream]uint64) (en
 	senders := map[quorum.PublicKey]bool{}
 	for stream, number := range numbers {
 		if number > q.gone[stream] {
-			q.gone[stream], senders[stream.Sender] = number, true
+			q.gone[stream], senders[stream.From()] = number, true
 		}
 	}
 	byBytes := func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }

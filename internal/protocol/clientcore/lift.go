@@ -123,13 +123,22 @@ func (l *lift) askNext(number uint64, then func(*verified)) {
 			Stream: l.name, Number: number, Absent: m.rand.Uint64() | 1,
 			Known: m.trust.knownOf(l.name.Recipient), Pass: m.pass(l.identity, to.Key),
 		}
-		// A slow answer still counts, so its call stays open beside the next.
-		m.set(new(timer.Timer), l.question, min(answerTime*2<<min(len(l.called)/nearCalls, 3), laterWait), again)
+		// A slow answer still counts, so its call stays open beside the next. Once over a third have been called, an
+		// honest member is at work. A lift can need two such questions within P4's 30 s.
+		gap := answerTime
+		if len(l.called) >= m.section.witnesses() {
+			gap = laterWait
+		}
+		m.set(new(timer.Timer), l.question, gap, again)
 		ask(m, l.question, to, request, leastWait, func(answer call.Delivered, err error) {
-			if err == nil {
+			// Nothing but a failure may tell the client that its section has changed.
+			switch {
+			case err == nil:
 				l.takeAnswer(to, &request, answer, then)
-			} else if errors.Is(err, mail.ErrElsewhere) {
-				m.section.fault(to, err) // Nothing else may tell the client that its section has split.
+			case errors.Is(err, mail.ErrElsewhere):
+				m.section.fault(to, err)
+			default:
+				m.section.refreshSoon() // The member is not demoted, since the fault may be the destination's.
 			}
 		})
 	})

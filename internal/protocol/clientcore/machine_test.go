@@ -181,7 +181,7 @@ func TestTheSameInputsGiveTheSameEffects(t *testing.T) {
 		}
 		task := new(clientcore.Task)
 		r.step(clientcore.Read{Task: task, Identity: r.id, Drain: true}, clientcore.Next{Task: task})
-		r.wait(time.Minute)
+		r.wait(2 * time.Minute)
 		return r.trace
 	}
 	first := run(1)
@@ -257,6 +257,11 @@ func TestAnAckOfMailThatNoMemberHoldsIsGivenUp(t *testing.T) {
 func TestAnIdleIdentityIsSmallAndSetsNoTimer(t *testing.T) {
 	const identities, most = 2000, 560
 	r := newRig(t, clientcore.Identity{Resend: time.Second}, 1)
+	r.proves = true
+	r.step(clientcore.Connect{Task: new(clientcore.Task)})
+	first := r.nextUpkeep() // which may come soon
+	r.step(clientcore.Answer{Call: first.ID, Event: call.Proved{Key: r.chain.Genesis().Ref}})
+	r.calls, r.results = nil, nil
 	name := r.stream(0).Name()
 	signed := r.sign(name, mail.Position{})
 	receipt := call.Delivered{Attestation: r.attest(mail.Inbox, signed)}

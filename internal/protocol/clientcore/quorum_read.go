@@ -202,7 +202,9 @@ func (c *quorumRead) call(count int) {
 		timeout = min(m.section.accepting.overdue(), answerTime)
 	}
 	for range count {
-		to := m.section.best(func(m *member) bool { return slices.Contains(c.called, m) })
+		to := m.section.best(func(to *member) bool {
+			return slices.Contains(c.called, to) || !first && m.sender.questions.waitFor(to)
+		})
 		near := first || c.question.ChecksRank() && len(c.called) < nearCalls
 		if !near || to == nil {
 			to = c.draw()
@@ -226,7 +228,7 @@ func (c *quorumRead) draw() *member {
 		return c.open[m] != nil && c.m.now.Sub(c.open[m].since) < questionRenewal
 	})
 	fresh := slices.DeleteFunc(slices.Clone(due), func(m *member) bool { return slices.Contains(c.called, m) })
-	sound := slices.DeleteFunc(slices.Clone(fresh), func(m *member) bool { return m.demoted(c.m.now) })
+	sound := slices.DeleteFunc(slices.Clone(fresh), func(m *member) bool { return m.demoted(c.m.now) || c.m.sender.questions.waitFor(m) })
 	for _, some := range [][]*member{sound, fresh} {
 		if len(some) > 0 {
 			return some[c.m.rand.IntN(len(some))]

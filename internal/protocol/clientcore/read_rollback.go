@@ -30,6 +30,7 @@ type storeTally struct {
 	confirmed []uint64
 	said      *heads
 	stored    map[quorum.PublicKey][]call.Number
+	uncounted func() // is told whenever a quorum holds a letter, and does not count its acknowledgement
 }
 
 func (t *storeTally) add(from quorum.PublicKey, word *call.Word) bool {
@@ -44,7 +45,9 @@ func (t *storeTally) add(from quorum.PublicKey, word *call.Word) bool {
 			enough = enough && t.isStored(i)
 			continue
 		}
-		t.watch(i)
+		if t.watch(i); t.isUncounted(i) {
+			t.uncounted()
+		}
 		enough = enough && (t.isStored(i) || t.isLost(i))
 	}
 	return enough
@@ -58,6 +61,37 @@ func (t *storeTally) isStored(i int) bool {
 		}
 	}
 	return count >= t.said.roster.Quorum()
+}
+
+func (t *storeTally) isUncounted(i int) bool {
+	holders, number := 0, t.acks[i].Position.Number
+	for from, said := range t.said.said {
+		if uint64(said[i]) >= number && uint64(t.stored[from][i]) < number {
+			holders++
+		}
+	}
+	return holders >= t.said.roster.Quorum()
+}
+
+// seekPlaceOnce returns what a flush does about uncounted acknowledgements. A rollback may have taken the whole list
+// of devices. Members then refuse no device, but count one's acknowledgement only once all have acknowledged. So after
+// arrivalTime the reader looks for its place again, as it would after a restart, and goes on if that has changed.
+func seekPlaceOnce(in *inbox, sc *scope, device mail.Device, changed func()) func() {
+	due, sought := in.m.now.Add(arrivalTime), false
+	return func() {
+		if sought || in.m.now.Before(due) || in.identity.Acking != AsListed || !device.Shared() {
+			return
+		}
+		sought = true
+		in.m.soon(waiter{scope: sc, then: func(error) {
+			in.doubt(device, mail.ErrDevices)
+			in.whenPlaced(sc, func(error) {
+				if in.identity.Device != device {
+					changed()
+				}
+			})
+		}})
+	}
 }
 
 // watch keeps the time since which no member has held a letter. That is saved, since a command's flush lasts only seconds.

@@ -35,17 +35,30 @@ type race struct {
 	hedge   timer.Timer
 	failure error
 	waiters []waiter
+	// routine says that the race only follows up a check of the key that timed out. It then asks one node at a time.
+	routine bool
+	// slow have timed out in a routine race. They are demoted only if another node then answers promptly. Otherwise
+	// every idle client of an overloaded section would lose its near member, and ping all the others.
+	slow []*member
 }
 
 // refresh starts a race, or joins the one that is under way.
 func (s *section) refresh(sc *scope, then func(error)) {
 	w := waiter{scope: sc, then: then}
-	if s.race != nil {
-		s.race.waiters = append(s.race.waiters, w)
-		return
+	running := s.race != nil
+	if !running {
+		s.race = newRace(s)
 	}
-	s.race = &race{s: s, untried: s.sources(), failure: errors.New("the network file names no API"), waiters: []waiter{w}}
-	s.race.askNext()
+	r := s.race
+	r.waiters = append(r.waiters, w)
+	if !running || r.routine {
+		r.routine = false
+		r.askNext()
+	}
+}
+
+func newRace(s *section) *race {
+	return &race{s: s, untried: s.sources(), failure: errors.New("the network file names no API")}
 }
 
 // refreshSoon refreshes in the background, unless that was done just now, or the section is busy. About one that
@@ -71,6 +84,10 @@ func (s *section) refreshUnless(within time.Duration) {
 // checkKey is the refresh for which nobody waits. It asks the best member alone, and starts a race only if that fails.
 // A race would turn to the seeds whenever the section is slow, and they must route what a member answers at once.
 func (s *section) checkKey() {
+	if s.race != nil && s.race.routine {
+		s.secondOpinion()
+		return
+	}
 	best := s.best(nil)
 	if best == nil || !s.known() || s.race != nil {
 		s.refreshUnless(refreshGap)
@@ -81,11 +98,23 @@ func (s *section) checkKey() {
 		if err == nil && s.current() || errors.Is(err, errTimeout) && s.busy() {
 			return
 		}
+		if errors.Is(err, errTimeout) && s.race == nil {
+			s.race = newRace(s)
+			s.race.startRoutine(best)
+			return
+		}
 		if err != nil {
 			s.demote(best, err)
 		}
 		s.refreshUnless(refreshGap)
 	})
+}
+
+// startRoutine asks the other nodes, after a member has let a check of the key time out.
+func (r *race) startRoutine(slow *member) {
+	r.routine, r.slow = true, []*member{slow}
+	r.untried = append(slices.DeleteFunc(r.untried, func(m *member) bool { return m == slow }), slow)
+	r.askNext()
 }
 
 // secondOpinion asks an anchor about the section while too few members work for one of them to be honest.
@@ -137,7 +166,7 @@ func (r *race) askNext() {
 	}
 	m, from := r.s.m, r.untried[0]
 	r.untried, r.open = r.untried[1:], append(r.open, from)
-	m.set(&r.hedge, &r.scope, hedgeTime*time.Duration(1+len(r.open)/2), func() {
+	m.set(&r.hedge, &r.scope, r.hedgeAfter(), func() {
 		if r.s.stalled() && r.s.m.trust.live(r.s.key) {
 			r.untried = slices.DeleteFunc(r.untried, r.s.has)
 		}
@@ -145,7 +174,16 @@ func (r *race) askNext() {
 			r.askNext()
 		}
 	})
-	m.trust.fetch(&r.scope, from, m.trust.home, new(Cost), func(err error) { r.fetched(from, err) })
+	asked := m.now
+	m.trust.fetch(&r.scope, from, m.trust.home, new(Cost), func(err error) { r.fetched(from, m.now.Sub(asked), err) })
+}
+
+// hedgeAfter returns how long the node that was asked last has to itself.
+func (r *race) hedgeAfter() time.Duration {
+	if r.routine {
+		return PageTime + time.Second
+	}
+	return hedgeTime * time.Duration(1+len(r.open)/2)
 }
 
 // spares reports whether to ask no further node for being slow: the section is busy, and the client's key will do.
@@ -166,7 +204,7 @@ func (r *race) askAgain() {
 	r.askNext()
 }
 
-func (r *race) fetched(from *member, err error) {
+func (r *race) fetched(from *member, took time.Duration, err error) {
 	spared := errors.Is(err, errTimeout) && r.spares()
 	r.open = slices.DeleteFunc(r.open, func(m *member) bool { return m == from })
 	switch {
@@ -174,18 +212,32 @@ func (r *race) fetched(from *member, err error) {
 		r.finish(nil)
 		return
 	case err != nil:
-		r.s.demote(from, err)
+		r.blame(from, err)
 		if !r.s.m.trust.untimed || !errors.Is(r.failure, ErrUntimed) { // that says more than an anchor's silence, which comes later
 			r.failure = fmt.Errorf("%s: %w", from.API, err)
 		}
 	case !r.s.current():
 		r.failure = fmt.Errorf("%s: it gave no list of the section's present members", from.API)
 	default:
+		if took < answerTime {
+			for _, m := range r.slow {
+				r.s.demote(m, errTimeout)
+			}
+		}
 		r.finish(nil)
 		return
 	}
 	r.failed = append(r.failed, from)
 	r.askNext()
+}
+
+// blame demotes a node that has failed, or notes it as slow.
+func (r *race) blame(from *member, err error) {
+	if r.routine && errors.Is(err, errTimeout) {
+		r.slow = append(r.slow, from)
+	} else {
+		r.s.demote(from, err)
+	}
 }
 
 func (r *race) finish(err error) {

@@ -291,8 +291,8 @@ func (s *section) survey() {
 			s.m.set(&s.wave, nil, waveTime, s.survey)
 		}
 	}
-	if !s.upkeep.Running() {
-		s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
+	if !s.upkeep.Running() { // the first comes at almost any time, or clients that start together would go on in waves
+		s.m.set(&s.upkeep, nil, upkeepEvery-s.m.upTo(upkeepEvery*3/4), s.keepUp)
 	}
 	s.measured()
 }
@@ -325,8 +325,8 @@ func (s *section) ping(m *member, times int, first bool) {
 // keepUp keeps the connection warm and the section's key fresh, so that a send waits for neither.
 // One small call does both. An idle client makes any others ever more rarely.
 func (s *section) keepUp() {
+	s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
 	if s.busy() {
-		s.m.set(&s.upkeep, nil, s.m.jitter(upkeepEvery), s.keepUp)
 		return
 	}
 	s.idle++
@@ -345,14 +345,11 @@ func (s *section) keepUp() {
 	}
 }
 
-// measureAgain pings the best member, and lets the survey ping some others, in case a busy moment made them seem far.
+// measureAgain lets the survey ping some members again, in case a busy moment made them seem far.
 func (s *section) measureAgain() {
 	for range min(waveSize/2, len(s.members)) {
 		m := s.members[s.m.rand.IntN(len(s.members))]
 		m.probed = m.probed && s.stalled()
-	}
-	if best := s.best(nil); best != nil {
-		s.checkAlive(best)
 	}
 }
 

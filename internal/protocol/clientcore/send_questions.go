@@ -50,6 +50,14 @@ func (q *questions) forget(which func(*quorumRead) bool) {
 	}
 }
 
+// waitFor reports whether some question has waited for a member for over answerTime. Others that need a further member
+// then try that one last. In a busy section it would cost each of them leastWait, since none demotes it before it ends.
+func (q *questions) waitFor(m *member) bool {
+	return slices.ContainsFunc(q.open, func(c *quorumRead) bool {
+		return c.open[m] != nil && c.m.now.Sub(c.open[m].since) > answerTime
+	})
+}
+
 // allowCall reports whether a late question may go to further members now, and makes it the probe if there is none.
 func (q *questions) allowCall(c *quorumRead) bool {
 	switch {

@@ -62,6 +62,43 @@ func TestQuestionsThatAMemberIgnoresMoveOnOnceAnotherHasAnswered(t *testing.T) {
 	}
 }
 
+// In a busy section each question that a silent member gets waits for 15 s.
+func TestAMemberThatKeepsOneQuestionWaitingIsTheLastThatAnotherCalls(t *testing.T) {
+	for seed := range uint64(8) { // one draw in six puts it last anyway
+		callsPastASilentMember(t, seed)
+	}
+}
+
+func callsPastASilentMember(t *testing.T, seed uint64) {
+	t.Helper()
+	const members = 7
+	r := &busyRig{rig: newRigOf(t, members, clientcore.Identity{Resend: time.Second}, seed)}
+	r.proves = true
+	// next gives a call a useless answer, and returns the call that follows.
+	next := func(c clientcore.Call) clientcore.Call {
+		before := len(made[call.Marks](r.rig))
+		r.step(clientcore.Answer{Call: c.ID, Event: call.Marked{}})
+		for start := r.now; len(made[call.Marks](r.rig)) == before; r.wait(10 * time.Millisecond) {
+			if r.now.Sub(start) > 5*time.Second {
+				t.Fatal("the question is not asked again")
+			}
+		}
+		return made[call.Marks](r.rig)[before]
+	}
+	r.submitOrdered(address.Address{1})
+	r.submitOrdered(address.Address{2})
+	r.backlog(0, 1)
+	r.run(50*time.Millisecond, saying(call.Waiting{Busy: r.word(members)}))
+	first := made[call.Marks](r.rig)
+	silent, other := next(first[0]).To.API, first[1]
+	r.wait(1100 * time.Millisecond)
+	for turn := 2; turn <= members; turn++ {
+		if other = next(other); (other.To.API == silent) != (turn == members) {
+			t.Fatalf("call %d goes to %s, while %s is silent", turn, other.To.API, silent)
+		}
+	}
+}
+
 // The members lose power with a question open, and are busy when they are back.
 func TestALostQuestionIsPutAgainToABusySectionThatAnswersLaterOnes(t *testing.T) {
 	for _, answersLaterOnes := range []bool{false, true} {

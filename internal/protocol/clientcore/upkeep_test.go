@@ -1,6 +1,7 @@
 package clientcore_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -32,11 +33,11 @@ func (r *rig) nextUpkeep() clientcore.Call {
 }
 
 func TestUpkeep(t *testing.T) {
-	t.Run("AnIdleClientAllButStopsPinging", func(t *testing.T) {
+	t.Run("AnIdleClientWithANearMemberNeverPings", func(t *testing.T) {
 		r := idleRig(t)
 		r.wait(time.Hour)
 		trace := strings.Join(r.trace, "\n")
-		if proves, pings := strings.Count(trace, "Prove"), strings.Count(trace, "Ping"); proves < 80 || pings > 10 {
+		if proves, pings := strings.Count(trace, "Prove"), strings.Count(trace, "Ping"); proves < 80 || pings > 0 {
 			t.Errorf("in an hour it checked its key %d times, and pinged %d times", proves, pings)
 		}
 	})
@@ -71,6 +72,61 @@ func TestUpkeep(t *testing.T) {
 		}
 		if r.wait(2 * time.Second); len(made[call.Prove](r)) < 2 {
 			t.Error("it has not left a member that never answers")
+		}
+	})
+	t.Run("ClientsThatStartTogetherCheckApart", func(t *testing.T) {
+		const clients = 60
+		inTenSeconds := map[time.Duration]int{}
+		for entropy := range uint64(clients) {
+			r := newRig(t, clientcore.Identity{}, entropy)
+			r.proves = true
+			began := r.now
+			r.step(clientcore.Connect{Task: new(clientcore.Task)})
+			r.nextUpkeep()
+			inTenSeconds[r.now.Sub(began)/(10*time.Second)]++
+		}
+		if slices.Max(slices.Collect(maps.Values(inTenSeconds))) > clients*2/5 {
+			t.Errorf("their first checks came so: %v", inTenSeconds)
+		}
+	})
+	t.Run("AnOverloadedSectionGetsOneCallAtATime", func(t *testing.T) {
+		r := idleRig(t)
+		r.nextUpkeep()
+		r.trace = nil
+		if r.wait(3*clientcore.PageTime - time.Second); len(r.trace) != 2 {
+			t.Errorf("after its first check it made these calls: %v", r.trace)
+		}
+		r.wait(time.Minute)
+		asked := map[chain.Contact]bool{}
+		for _, c := range made[call.Prove](r) {
+			asked[c.To] = true
+		}
+		if len(asked) < seats {
+			t.Errorf("it has asked only %d nodes", len(asked))
+		}
+	})
+	t.Run("ASlowMemberIsLeftIfAnotherIsPrompt", func(t *testing.T) {
+		for other, left := range map[time.Duration]bool{0: true, 5 * time.Second: false} {
+			r := idleRig(t)
+			first := r.nextUpkeep()
+			r.wait(clientcore.PageTime + other)
+			r.step(clientcore.Answer{Call: made[call.Prove](r)[1].ID, Event: call.Proved{Key: r.chain.Genesis().Ref}})
+			task := new(clientcore.Task)
+			r.step(clientcore.Read{Task: task, Identity: r.id}, clientcore.Next{Task: task})
+			if to := made[call.Read](r)[0].To; (to != first.To) != left {
+				t.Errorf("another member took %v, and it reads at %s, where %s was slow", other, to.API, first.To.API)
+			}
+		}
+	})
+	t.Run("AFaultEndsThePatience", func(t *testing.T) {
+		r := idleRig(t)
+		r.nextUpkeep()
+		r.wait(clientcore.PageTime + time.Second)
+		task := new(clientcore.Task)
+		r.step(clientcore.Read{Task: task, Identity: r.id}, clientcore.Next{Task: task})
+		r.step(clientcore.Answer{Call: made[call.Read](r)[0].ID, Err: mail.ErrUnavailable})
+		if r.wait(time.Second); len(made[call.Prove](r)) < 4 {
+			t.Errorf("it made these calls: %v", r.trace)
 		}
 	})
 	t.Run("AMemberThatFailsIsLeftAtOnce", func(t *testing.T) {

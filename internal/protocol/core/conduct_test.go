@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternet/lanternet/internal/lab/knownbug"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
@@ -92,20 +92,27 @@ func TestAThirdsWordPassesOverNoLeaderAndOneMoreDoes(t *testing.T) {
 }
 
 // The leader serves the sender that is its accomplice, and relays nothing for the other.
-func TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice(t *testing.T) {
+func TestALeaderThatRelaysForOneSenderKeepsItsPlace(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2).warm()
 	leader, victim := w.nodes[0], application("sender", 0)
 	w.pass = func(from *node, _ quorum.PublicKey, m peer.Message) bool {
 		return from != leader || parcelIn(m) == nil || parcelIn(m).Stream.Sender != victim.Public()
 	}
+	const deadline = int(30 * time.Second / timeout) // in rounds
+	var sent [][]call.ID
 	for i := range 120 {
 		to := byte(1 + i%3)
-		w.burst(w.nodes[2], 1, to)
+		sent = append(sent, w.burst(w.nodes[2], 1, to))
 		w.callFrom(i, w.nodes[2], w.between(application("accomplice", 0), application("recipient", to), i).write(1, 1))
 		w.run(timeout)
+		if due := len(sent) - deadline; due >= 0 && having[call.Delivered](w, sent[due]) == 0 {
+			t.Fatalf("the other sender's message %d has no receipt after 30 s", due)
+		}
 	}
-	knownbug.Expect(t, "LA2", "still follow", knownbug.If(w.followers(w.nodes[1:seats], leader) > 0, "members still follow it"))
+	if w.followers(w.nodes[1:seats], leader) == 0 {
+		t.Error("the leader is deposed on signs that a hostile destination can give of an honest one")
+	}
 }
 
 // They vote at once in one round of ten, so as to be asked, and otherwise as late as the leader will wait for them.

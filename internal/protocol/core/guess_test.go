@@ -287,6 +287,18 @@ func TestLift(t *testing.T) {
 			t.Errorf("%d members vote for it", votes)
 		}
 	})
+	// Only a liar has the certificate, which it shows as the clearance of the guess alone.
+	t.Run("CannotBeLeftOutOfAClearance", func(t *testing.T) {
+		w, ahead, slow, guess := outrankedGuess(t)
+		item := outboxItem(slow, guess, mail.Lift{})
+		item.Clearance = w.attest(mail.Outbox, slow)
+		_, item.Clearance.Lift = w.lifted(slow, guess, ahead)
+		key := w.genesis.Section(slow.stream.Owner(mail.Outbox)).Key
+		item.Clearance.Certificate = w.certify(w.genesis.Secrets(key), item.Clearance.Digest(w.Network))
+		if votes := w.votesAmong(w.nodes[:seats], item); votes > 0 {
+			t.Errorf("%d members vote for it", votes)
+		}
+	})
 	// Only a liar has the certificate, and its tree has the guess alone.
 	t.Run("CannotBeLeftOutOfACopy", func(t *testing.T) {
 		w, ahead, slow, guess := outrankedGuess(t)

@@ -84,6 +84,7 @@ type Synced struct {
 // A driver gives it in the first turn after each UtilizedEvery, and it is no reason to start one.
 type Utilized struct {
 	Busy load.Utilization
+	CPUs load.Utilization // without the disk
 	Own  load.Utilization // the part of all the CPUs' time that this process took
 }
 

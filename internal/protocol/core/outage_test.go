@@ -81,6 +81,7 @@ func TestOutage(t *testing.T) {
 		"ALoadedLeaderDialsFewStandbys":      loadedLeaderDialsFew,
 		"ACutOffTheRouteExcusesNoTurn":       cutOffTheRoute,
 		"MailThatHasAWayRoundIsNotHeldUp":    mailWithAWayRound,
+		"LostDetoursExcuseOnlyFewTurns":      detoursAreLost,
 		"AThirdOfBothSectionsCannotCertify":  thirdCannotCertify,
 		"AMemberPingsForFewRoundsOfOneAsker": fewRoundsOfOneAsker,
 	} {
@@ -187,6 +188,27 @@ func mailWithAWayRound(t *testing.T, w *outage) {
 	}
 	w.hostile = true
 	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 10*time.Second {
+		t.Errorf("with a hostile leader the message took %v", took)
+	}
+}
+
+// Likewise, but all of 01 drops the probes that the members send round the cut. That is beyond what P4 assumes.
+// Each member skips a few turns, and must then take one.
+func detoursAreLost(t *testing.T, w *outage) {
+	w.dark = w.sections[2]
+	w.sendTo(0, 2, 1)
+	w.run(15 * time.Second)
+	pass := w.pass
+	w.pass = func(from *node, to quorum.PublicKey, m peer.Message) bool {
+		if packet, ok := m.(*peer.Packet); ok && among(w.sections[1], to) {
+			if _, probe := peer.DecodeAs[*peer.Probe](packet.Body); probe {
+				return false
+			}
+		}
+		return pass(from, to, m)
+	}
+	w.hostile = true
+	if took := w.timeUntil(w.sendTo(0, 3, 1)); took > 45*time.Second {
 		t.Errorf("with a hostile leader the message took %v", took)
 	}
 }

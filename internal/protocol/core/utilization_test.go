@@ -52,7 +52,7 @@ func TestBatchesFollowUtilization(t *testing.T) {
 		t.Errorf("one member's word made %d rounds of %d", liar, calm)
 	}
 	all := func(w *network) []*node { return w.nodes }
-	if some, half := count(30, prompt, all), count(50, 1100*time.Millisecond, all); max(some, half) > calm*2/3 {
+	if some, half := count(30, prompt, all), count(50, 750*time.Millisecond, all); max(some, half) > calm*2/3 {
 		t.Errorf("machines that are half busy made %d rounds, those at 30%% made %d, and idle ones %d", half, some, calm)
 	}
 }

@@ -105,3 +105,17 @@ func TestTheSamePagesInAnyOrderGiveTheSameContents(t *testing.T) {
 		t.Errorf("one set says %v, and the other %v", said[0], said[1])
 	}
 }
+
+// The pages of the copy that lost a place in the term's stream are sent again in another stream.
+func TestAPageInAnotherStreamThanItsTermsClaimsNothing(t *testing.T) {
+	term := Term{Count: 1, Stream: [8]byte{1}}
+	page := Page{Edition: 1, Kind: Whole, Term: term, Contents: Contents{Entries: []Entry{{Key: "a/1"}}}}
+	for stream, counts := range map[[8]byte]bool{term.Stream: true, {2}: false} {
+		s := NewSet()
+		s.Merge(page, stream)
+		_, stage := s.Get("a/1")
+		if _, whole, _ := s.Head(); (stage != Free) != counts || (whole == term) != counts {
+			t.Errorf("in stream %x the key is at stage %v, and the whole term is %v", stream, stage, whole)
+		}
+	}
+}

@@ -3,34 +3,46 @@ package leader
 import (
 	"time"
 
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 )
 
 // A leader does several times a member's work, and a machine may run many nodes. Sections choose their leaders apart,
 // so some machines get many, fill up first, and hold up all the mail that crosses them. Such a leader therefore says that
-// it is burdened, and the lead passes to a member that is about as well placed.
+// it is burdened, and the lead passes to a member that is about as well placed. One whose work already queues is
+// swamped, and the lead passes to any member, however many have held it before.
 
 const (
 	// A burdened member counts as if it were so many steps worse placed, which is a quarter farther from the others.
 	burdenSteps = 3
 	// It stays so for burdenedFor. Only a leader learns how busy its voters are, so to find out more it must lead again.
 	burdenedFor = 30 * time.Minute
+	// A swamped member comes after all others for swampedFor, in a lot too, and is then burdened.
+	swampedFor = 2 * time.Minute
 )
 
-// ShedLead may give up the lead, after a reading of the machine's utilization. The chance grows with the excess, so
-// the leaders on one machine leave one after another, and the last ones stay.
+// ShedLead may give up the lead, after a reading of the machine's utilization.
 func (l *Leaders) ShedLead() {
-	self, excess := l.record(l.env.Self.Key), l.env.Gauge.Excess()
+	self, now := l.record(l.env.Self.Key), l.env.Now
 	switch {
-	case excess > 0 && !self.burdened && l.Leads() && l.env.Rand.IntN(int(load.Full)) < int(excess):
-		self.burdened, l.relief = true, l.env.Now.Add(burdenedFor)
-	case self.burdened && l.env.Now.After(l.relief):
-		self.burdened = false
+	case self.burden < peer.Swamped && l.env.Gauge.Swamped(now) && l.Leads():
+		self.burden, l.relief = peer.Swamped, now.Add(swampedFor)
+	case self.burden == peer.Unburdened && l.Leads() && drawsBurden(l.env):
+		self.burden, l.relief = peer.Burdened, now.Add(burdenedFor)
+	case self.burden > peer.Unburdened && now.After(l.relief):
+		self.burden, l.relief = self.burden-1, now.Add(burdenedFor)
 	default:
 		return
 	}
 	l.announce()
+}
+
+// drawsBurden reports whether a leader now says that it is burdened. The chance grows with the excess, so the leaders
+// on one machine leave one after another, and the last ones stay.
+func drawsBurden(e *env.Env) bool {
+	excess := e.Gauge.Excess()
+	return excess > 0 && e.Rand.IntN(int(load.Full)) < int(excess)
 }
 
 // SetFullness notes the node's. The lead passes from a member that turns parcels away to one that has room, or each
@@ -70,7 +82,7 @@ func (l *Leaders) announce() {
 
 // rank orders members for the lead. An unknown score is zero, and wraps round to be the worst.
 func (h *record) rank() int {
-	if h.burdened {
+	if h.burden != peer.Unburdened {
 		return int(h.score-1) + burdenSteps
 	}
 	return int(h.score - 1)

@@ -62,7 +62,7 @@ type Leaders struct {
 	// How many leaders have failed the node lately, and until when they are passed over.
 	strikes      int
 	demotionsEnd time.Time
-	relief       time.Time // until when the node is burdened
+	relief       time.Time // when its burden falls by a step
 	starved      time.Time // since when the node has been short of CPU
 	byLot        bool      // more than one is
 	timer        env.Timer
@@ -75,7 +75,7 @@ type record struct {
 	trip
 	conduct
 	score       peer.Score    // by its own word
-	burdened    bool          // likewise
+	burden      peer.Burden   // likewise
 	fullness    peer.Fullness // likewise
 	confirmed   time.Time     // when it last confirmed a packet; zero if it never has
 	asked       time.Time     // when it was first asked to confirm one, if it has not since
@@ -187,6 +187,9 @@ func (l *Leaders) better(a, b chain.Node) int {
 	byRoom := cmp.Compare(l.record(a.Key).fullness, l.record(b.Key).fullness)
 	if byRoom != 0 && l.QuorumHasRoom() { // otherwise every leader turns parcels away
 		return byRoom
+	}
+	if first, second := l.record(a.Key).burden, l.record(b.Key).burden; first != second && max(first, second) == peer.Swamped {
+		return cmp.Compare(first, second)
 	}
 	if l.byLot && l.env.Now.Before(l.demotionsEnd) {
 		return l.drawn(a, b)

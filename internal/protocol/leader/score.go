@@ -134,7 +134,7 @@ func (l *Leaders) ping(to chain.Contact, h *record) {
 func (l *Leaders) introduction(nonce uint64) *peer.Ping {
 	self := l.record(l.env.Self.Key)
 	return &peer.Ping{
-		Nonce: nonce, Score: self.score, Burdened: self.burdened, Fullness: self.fullness, Landmarks: l.landmarks,
+		Nonce: nonce, Score: self.score, Burden: self.burden, Fullness: self.fullness, Landmarks: l.landmarks,
 	}
 }
 
@@ -215,8 +215,8 @@ func (l *Leaders) told(node quorum.PublicKey, m *peer.Ping) {
 	if node == l.env.Self.Key || !l.atlas.Own().Roster.Has(node) {
 		return
 	}
-	if h := l.record(node); h.score != m.Score || h.burdened != m.Burdened || h.fullness != m.Fullness {
-		h.score, h.burdened, h.fullness = m.Score, m.Burdened, m.Fullness
+	if h := l.record(node); h.score != m.Score || h.burden != m.Burden || h.fullness != m.Fullness {
+		h.score, h.burden, h.fullness = m.Score, m.Burden, m.Fullness
 		l.wake()
 	}
 	if !slices.Equal(l.landmarks, m.Landmarks) && l.Leader().Key == node {

@@ -54,6 +54,7 @@ const (
 // Gauge follows one node and its section. The zero Gauge reads zero.
 type Gauge struct {
 	own, section    reading
+	backlog         reading       // what late mail counts as
 	mean, highest   reading       // of all the waits, single ones included; and the highest lag or mean of late
 	last            time.Duration // the wait of the turn before
 	rounds          [2]reading    // the median waits in the node's last rounds
@@ -148,7 +149,7 @@ func median(waits []time.Duration) time.Duration {
 
 // Read returns the steady lag, which single waits do not move.
 func (g *Gauge) Read(now time.Time) time.Duration {
-	return max(g.own.read(now), g.section.read(now))
+	return max(g.own.read(now), g.section.read(now), g.backlog.read(now))
 }
 
 // Starved reports whether the node's own work waits for longer than a calm section's timeout.

@@ -41,6 +41,11 @@ func Share(busy, period time.Duration) Utilization {
 	return Utilization(time.Duration(Full) * min(max(busy, 0), period) / max(period, 1))
 }
 
+// between returns the part of a duration that u has come from one utilization to another.
+func (u Utilization) between(from, to Utilization, d time.Duration) time.Duration {
+	return d * time.Duration(min(max(u, from), to)-from) / time.Duration(to-from)
+}
+
 // usage is a Utilization and its time.
 type usage struct {
 	Utilization
@@ -97,7 +102,7 @@ func (g *Gauge) Thrift(now time.Time, wait time.Duration) time.Duration {
 func (g *Gauge) ramp(now time.Time, from, to Utilization, wait time.Duration) time.Duration {
 	for _, u := range [...]usage{g.voters, g.machine} {
 		if now.Sub(u.at) < staleAfter {
-			return wait * time.Duration(min(max(u.Utilization, from), to)-from) / time.Duration(to-from)
+			return u.between(from, to, wait)
 		}
 	}
 	return 0

@@ -1,9 +1,11 @@
 package mailbox_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/mailbox"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -89,6 +92,37 @@ func TestASalvageNeverSaysThatThereIsNoMoreMail(t *testing.T) {
 	first := m.served(1)
 	m.mailbox.More(1)
 	if then := m.served(1); first != "Holders Mail one two" || then != "Refused" {
+		t.Errorf("the reader got %q, and then %q", first, then)
+	}
+}
+
+func TestAReadFromBeforeAMemberHadCaughtUpNeverSaysThatThereIsNoMoreMail(t *testing.T) {
+	source, section := deliverytest.Sections(t, 5)
+	m := &member{Node: section[0], mailbox: mailbox.New(section[0].Member), bob: section.Identity("bob")}
+	m.Touched = m.mailbox.Touched
+	streams := make([]deliverytest.Mail, 600) // so that the listing takes two turns
+	for i := range streams {
+		streams[i] = source.Write(source.Identity(fmt.Sprint(i)), m.bob, "old")
+	}
+	slices.SortFunc(streams, func(a, b deliverytest.Mail) int {
+		x, y := stream.SlotOf(mail.Inbox, a.Stream), stream.SlotOf(mail.Inbox, b.Stream)
+		return bytes.Compare(x[:], y[:])
+	})
+	request := call.Read{Pass: mail.NewPass(m.Env.Net, m.bob, m.Key, m.Env.Now)}
+	for _, seen := range streams[1:] {
+		m.Store(mail.Inbox, seen)
+		request.Seen = append(request.Seen, call.CursorAt(seen.Stream, 1))
+	}
+	m.Atlas.Unseat()
+	m.Atlas.Seal()
+	m.Atlas.Witness()
+	m.mailbox.Read(1, request)
+	first := m.served(1)
+
+	m.Store(mail.Inbox, streams[0]) // It copies what it had forgotten, which the listing has passed.
+	m.Atlas.Activate()
+	m.Run(10 * time.Millisecond)
+	if then := m.served(1); first != "" || then != "Refused" {
 		t.Errorf("the reader got %q, and then %q", first, then)
 	}
 }

@@ -58,6 +58,7 @@ type reader struct {
 	device   mail.Device
 	grant    mail.Grant
 	salvage  bool      // it takes what the node holds, without attestations
+	early    bool      // it came before the node had caught up, so its listing may lack older mail
 	serving  chain.Ref // the node's key before the listing began, unless it was paused or refilling
 	listing  stream.Listing
 	seen     call.Seen // in order, until the listing is done
@@ -107,7 +108,7 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 		mb.expel(others[0], fmt.Errorf("%w: newer readers of the mailbox have taken this one's place", mail.ErrUnavailable))
 	}
 	r := &reader{id: id, host: mb.Env.Cause.Host, device: request.Device, salvage: request.Salvage, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
-	r.grant = request.Pass.Grant
+	r.grant, r.early = request.Pass.Grant, mb.Atlas.Witnessing()
 	if own, serving := mb.Atlas.Serving(); serving && !mb.Refilling {
 		r.serving = own.Ref
 	}
@@ -317,7 +318,7 @@ func (mb *Mailbox) attend(r *reader) {
 	if !behind && mb.serveOrphan(r) {
 		return
 	}
-	if !behind && (r.salvage || mb.Atlas.Witnessing()) {
+	if !behind && (r.salvage || r.early || mb.Atlas.Witnessing()) {
 		mb.expel(r, errUnsure)
 	}
 	if mb.readers[r.id] != r {

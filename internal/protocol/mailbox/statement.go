@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
 	"github.com/lanternet/lanternet/internal/protocol/env"
+	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
 	"github.com/lanternet/lanternet/mail"
@@ -65,7 +66,7 @@ func (s *Statements) add(id call.ID, subscription mail.Subscription) {
 		s.open()
 	}
 	if !s.turn.Running() {
-		s.Env.Set(&s.turn, statementEvery, s.takeTurn)
+		s.Env.Set(&s.turn, s.turnGap(), s.takeTurn)
 	}
 }
 
@@ -85,9 +86,15 @@ func (s *Statements) open() {
 	}
 }
 
+// turnGap returns the time from one turn to the next. Under load it leaves more for the answer: once a statement is
+// late every reader audits, and an audit costs the section a call, two signatures and a sync.
+func (s *Statements) turnGap() time.Duration {
+	return max(statementEvery-(s.Env.Timeout()-load.Timeout(0)), statementEvery/2)
+}
+
 func (s *Statements) takeTurn() {
 	if len(s.readers) > 0 {
-		s.Env.Set(&s.turn, statementEvery, s.takeTurn)
+		s.Env.Set(&s.turn, s.turnGap(), s.takeTurn)
 		s.askNext(turnTries)
 	}
 }

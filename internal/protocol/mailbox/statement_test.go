@@ -101,6 +101,19 @@ func TestStatements(t *testing.T) {
 			t.Errorf("%d members have stated", len(turns))
 		}
 	})
+	t.Run("AreAskedForSoonerUnderLoad", func(t *testing.T) {
+		p := newPanel(t)
+		p.run(13)
+		p.heard(0)
+		for range 48 {
+			e := p.members[0].Env
+			e.Gauge.Waited(e.Now, 2*time.Second)
+			p.run(1)
+		}
+		if turns, _ := p.heard(0); len(turns) < 6 || len(turns) > 8 {
+			t.Errorf("in 48 s %d members have stated", len(turns))
+		}
+	})
 	t.Run("CallAMailboxEmptyOnlyOnceItsMailIsAcknowledged", func(t *testing.T) {
 		p := newPanel(t)
 		for _, m := range p.members {

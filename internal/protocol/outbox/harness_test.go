@@ -84,6 +84,14 @@ func (m member) run(t *testing.T, d time.Duration) (sent []atlastest.Sent) {
 	}
 }
 
+// plant puts messages in an outbox without admission, as a fellow's proposal does.
+func (m member) plant(t *testing.T, run []mail.Message) {
+	t.Helper()
+	if _, err := m.outbox.Ledger.Apply(&stream.Update{Stream: run[0].Stream, Messages: run}, mail.Position{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func (m member) held() int {
 	messages, _ := m.outbox.Held()
 	return messages

@@ -131,3 +131,55 @@ func TestEveryCopyOfAMessageGetsTheReceiptAndARivalDoesNot(t *testing.T) {
 		t.Error("a copy is on its way again")
 	}
 }
+
+func TestAFollowerPassesFewerCallsToALeaderThatIgnoresThem(t *testing.T) {
+	s := newScene(t)
+	send := func(nonce byte) {
+		s.stream.Nonce[0] = nonce
+		run, _ := s.write("hello")
+		s.follower.outbox.Send(call.ID(nonce), call.Send{Messages: run})
+	}
+	for nonce := range byte(5) {
+		send(1 + nonce)
+	}
+	for end := s.follower.Now.Add(10 * time.Second); s.follower.held() == 0 && s.follower.Now.Before(end); {
+		s.follower.run(t, 100*time.Millisecond) // until it serves them itself
+	}
+	for nonce := range byte(20) {
+		send(10 + nonce)
+	}
+	if forwards := atlastest.All[*peer.Forward](s.follower.run(t, 0)); len(forwards) >= 5 {
+		t.Errorf("after five that were ignored, it has passed on %d calls at once", len(forwards))
+	}
+}
+
+// What an inbox has brought back may go further than the last receipt.
+func TestMailThatHasNoReceiptIsCertifiedAgainOnRequest(t *testing.T) {
+	s := newScene(t)
+	run, head := s.write("a")
+	s.follower.plant(t, run)
+	s.follower.outbox.Recertify(s.stream.Owner(mail.Outbox), &peer.Recertify{Stream: s.stream, Position: head})
+	s.follower.outbox.Rounds.Flush()
+	if len(atlastest.All[*peer.Propose](s.follower.run(t, 0))) == 0 {
+		t.Error("it starts no round")
+	}
+}
+
+func TestMailThatAFellowHasPlantedWaitsForTheWindowLikeAnyOther(t *testing.T) {
+	s := newScene(t)
+	for nonce := range byte(100) {
+		s.stream.Nonce[0] = 1 + nonce
+		run, _ := s.write("a")
+		s.leader.outbox.Send(call.ID(1+nonce), call.Send{Messages: run})
+	}
+	s.leader.run(t, 0)
+	s.stream.Nonce[0] = 0
+	run, _ := s.write("a")
+	s.leader.plant(t, run)
+	s.leader.outbox.Send(1000, call.Send{Messages: run})
+	s.leader.run(t, 0)
+	waits := func(r call.Reply) bool { return r.Call == 1000 && r.Event == call.Waiting{Full: true} }
+	if !slices.ContainsFunc(s.leader.Replies, waits) {
+		t.Error("it has skipped the queue")
+	}
+}

@@ -157,11 +157,23 @@ const (
 	SignsNone
 )
 
+// Burden is a member's own word on whether its machine is a place for a leader.
+type Burden uint8
+
+const (
+	// Unburdened has no objection.
+	Unburdened Burden = iota
+	// Burdened is much busier than the others, and would rather not lead.
+	Burdened
+	// Swamped has no CPU to spare where others have, and leads only if no other member can.
+	Swamped
+)
+
 // Ping measures a round trip, and tells the sender's score and the landmarks that it goes by.
 type Ping struct {
 	Nonce     uint64
 	Score     Score
-	Burdened  bool // its machine is much busier than the others', so it would rather not lead
+	Burden    Burden
 	Fullness  Fullness
 	Landmarks []quorum.PublicKey
 }
@@ -170,7 +182,7 @@ type Ping struct {
 func (m *Ping) Code(c *wire.Coder) {
 	c.Uint(&m.Nonce)
 	wire.Small(c, &m.Score, math.MaxUint8)
-	c.Bool(&m.Burdened)
+	wire.Small(c, &m.Burden, Swamped)
 	wire.Small(c, &m.Fullness, SignsNone)
 	wire.List(c, &m.Landmarks, MaxLandmarks)
 }

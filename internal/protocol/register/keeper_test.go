@@ -182,6 +182,7 @@ func TestLeakedSecretsReviveNoKey(t *testing.T) {
 func TestAnAnchorVotesForNoRivalOfWhatItHolds(t *testing.T) {
 	for missed := range 4 {
 		a, s := known(t)
+		a.settle() // so that the copies after the start are over
 		real := s.renewal(1)
 		s.file(real, slices.Delete(slices.Clone(a.all), missed, missed+1)...)
 		a.expire()

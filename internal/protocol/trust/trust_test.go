@@ -221,3 +221,15 @@ func TestAnAttemptSeeksOneSecondTrailForEachKey(t *testing.T) {
 		t.Errorf("it has sent %d packets, where two keys take %d", len(packets), len(once))
 	}
 }
+
+func TestOnlyTheCensusThatItsKeyNamesListsADistantSection(t *testing.T) {
+	nodes := atlastest.Nodes(t, 2, seats)
+	m, far := newMember(nodes[0]), nodes[len(nodes)-1].Atlas.Own()
+	madeUp := &chain.Census{Members: m.Atlas.Own().Members}
+	if listed := m.trust.ListCensus(&peer.Tell{Key: far.Ref, Census: madeUp}); len(listed) > 0 {
+		t.Errorf("a relay has listed %d members of its choice", len(listed))
+	}
+	if listed := m.trust.ListCensus(&peer.Tell{Key: far.Ref, Census: far.Census}); len(listed) != seats {
+		t.Errorf("the true census lists %d members", len(listed))
+	}
+}
