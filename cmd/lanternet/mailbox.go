@@ -40,11 +40,11 @@ func (a *app) mailboxCommand() *cobra.Command {
 	m := &mailboxRun{home: a.newHome(cmd)}
 	m.nodeFlags(cmd)
 	f := cmd.Flags()
-	f.StringSliceVar(&m.block, "block", nil, "discard the mail of these `senders`, and refuse more")
-	f.StringSliceVar(&m.allow, "allow", nil, "confirm to these `senders`, and keep room for them in a flood")
-	f.StringSliceVar(&m.reset, "reset", nil, "undo --block or --allow for these `senders`")
-	f.StringSliceVar(&m.discard, "discard", nil, "drop the waiting mail of these `senders`")
-	f.StringSliceVar(&m.discardExcept, "discard-except", nil, "drop the waiting mail of all but these `senders`")
+	listFlag(f, &m.block, "block", "discard the mail of these `senders`, and refuse more")
+	listFlag(f, &m.allow, "allow", "confirm to these `senders`, and keep room for them in a flood")
+	listFlag(f, &m.reset, "reset", "undo --block or --allow for these `senders`")
+	listFlag(f, &m.discard, "discard", "drop the waiting mail of these `senders`")
+	listFlag(f, &m.discardExcept, "discard-except", "drop the waiting mail of all but these `senders`")
 	f.DurationVar(&m.timeout, "timeout", time.Minute, "how long to wait for the section without progress")
 	cmd.MarkFlagsMutuallyExclusive("discard", "discard-except")
 	cmd.ValidArgsFunction = m.completeName

@@ -106,7 +106,7 @@ func nameCommand(a *app) *cobra.Command {
 		Args: cobra.MaximumNArgs(2), Example: "  lanternet name acme lnt1...\n  lanternet name --import partners.csv",
 	}
 	n := &nameRun{home: a.newHome(cmd)}
-	cmd.Flags().StringSliceVar(&n.remove, "remove", nil, "forget these `names`")
+	listFlag(cmd.Flags(), &n.remove, "remove", "forget these `names`")
 	cmd.Flags().StringVar(&n.list, "import", "", "add the names in this `file`")
 	cmd.MarkFlagsMutuallyExclusive("remove", "import")
 	cmd.ValidArgsFunction = n.completeName

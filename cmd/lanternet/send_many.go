@@ -32,7 +32,7 @@ type manyFlags struct {
 
 func (m *manyFlags) add(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.StringSliceVar(&m.to, "to", nil, "send to each of these `recipients`, in place of RECIPIENT; may be repeated")
+	listFlag(f, &m.to, "to", "send to each of these `recipients`, in place of RECIPIENT; may be repeated")
 	f.StringVar(&m.list, "to-list", "", "send to the recipient on each line of this `file`, too")
 	f.StringVar(&m.receipts, "receipts", "", "with --to: save each recipient's receipt in this `directory`")
 	for _, name := range []string{"resume", "lines", "raw", "accepted", "receipt", "confirm", "await-reply"} {

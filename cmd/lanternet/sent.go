@@ -55,7 +55,7 @@ func sentCommand(a *app) *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&r.as, "as", ownName, "`name` of the identity that sent")
 	f.StringVar(&r.to, "to", "", "list only the messages to this `recipient`")
-	f.StringSliceVar(&r.states, "state", nil, "list only these `states`: pending, delivered, unknown or refused")
+	listFlag(f, &r.states, "state", "list only these `states`: pending, delivered, unknown or refused")
 	f.StringVar(&r.since, "since", "", "list from this `time` on: a day such as 2027-01-05, a time such as 2027-01-05T17:00, or 48h for so long ago")
 	f.StringVar(&r.until, "until", "", "list up to this `time`, or to the end of this day")
 	f.IntVar(&r.query.Limit, "limit", sent.UsualPage, "list so many, up to 1000")
