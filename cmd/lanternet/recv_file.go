@@ -35,10 +35,13 @@ func safeName(name string) (stem, extension string) {
 		extension = ""
 	}
 	stem = strings.TrimSuffix(name, extension)
-	if !filepath.IsLocal(name) { // Windows takes it for a device, such as NUL or COM1
+	if len(stem) > maxStem {
+		stem = strings.TrimRight(strings.ToValidUTF8(stem[:maxStem], ""), ". ") // Windows ignores those at the end
+	}
+	if !filepath.IsLocal(stem + extension) { // Windows takes it for a device, such as NUL or COM1
 		stem = "_" + stem
 	}
-	return strings.ToValidUTF8(stem[:min(len(stem), maxStem)], ""), extension
+	return stem, extension
 }
 
 // draftPrefix is followed by a letter's ID, a dash and a random text.
@@ -78,7 +81,10 @@ func (f folder) save(name string, id quorum.Hash, content io.Reader) (path strin
 	if err != nil {
 		return "", err
 	}
-	if path, err = publishFile(draft, name, id, sum); err != nil {
+	if path, err = publishFile(draft, name, id, sum); err != nil { // a name that the system refuses stops no reading
+		path, err = publishFile(draft, fmt.Sprintf("%.32s", id), id, sum)
+	}
+	if err != nil {
 		return "", err
 	}
 	// The letter's other drafts were left by a kill, or else their writers will find the file.

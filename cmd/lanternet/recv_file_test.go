@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -34,6 +36,38 @@ func TestASendersNameLeavesNoDirectoryAndReplacesNoFile(t *testing.T) {
 	inside, _ := os.ReadDir(dir)
 	if outside, _ := os.ReadDir(outer); len(inside) != len(cases)+1 || len(outside) != 1 {
 		t.Errorf("the directory has %v, and its parent %v", inside, outside)
+	}
+}
+
+// Windows ignores the spaces and dots at a name's end, so a cut that left them would name a device.
+func TestANameIsMadeSafeAfterItIsCut(t *testing.T) {
+	for _, name := range []string{"COM9" + strings.Repeat(" ", 156) + "x", "COM9" + strings.Repeat(" .", 99) + "x.txt"} {
+		if stem, extension := safeName(name); strings.TrimPrefix(stem, "_") != "COM9" || !filepath.IsLocal(stem+extension) {
+			t.Errorf("%q becomes %q", name, stem+extension)
+		}
+	}
+}
+
+func TestNoDevicesNameIsAPartners(t *testing.T) {
+	for _, name := range []string{"nul", "con", "aux", "com1"} {
+		if valid := validName(name); valid != (runtime.GOOS != "windows") {
+			t.Errorf("%s is a valid name: %v", name, valid)
+		}
+	}
+}
+
+// A path has at most 4,096 bytes, of which the folder leaves 100.
+func TestAFileWhoseNameIsRefusedIsSavedUnderItsID(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the limit is that of Linux")
+	}
+	dir := t.TempDir()
+	for len(dir) < 3996 {
+		dir = filepath.Join(dir, "folder")
+	}
+	path, err := newFolder(dir).save(strings.Repeat("x", 150), quorum.Hash{1}, strings.NewReader("the letter"))
+	if saved, _ := os.ReadFile(path); string(saved) != "the letter" || !strings.HasPrefix(filepath.Base(path), "0100") {
+		t.Errorf("it is saved as %q: %v", filepath.Base(path), errors.Unwrap(err))
 	}
 }
 
