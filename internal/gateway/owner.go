@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -22,10 +26,26 @@ func (c *Config) Permits(listener net.Listener) error {
 	if !isLoopback(listener.Addr().String()) {
 		return errors.New("without a token the gateway listens only on loopback")
 	}
-	if _, err := socketOwner(endOf(listener.Addr()), netip.AddrPort{}); err != nil {
+	user, err := socketOwner(endOf(listener.Addr()), netip.AddrPort{})
+	if err == nil && standsForOthers(user, os.DirFS("/proc")) {
+		err = fmt.Errorf("in this user namespace other users have its ID too, %d", user)
+	}
+	if err != nil {
 		return fmt.Errorf("without a token the gateway serves only its own user, and cannot tell who calls: %w", err)
 	}
 	return nil
+}
+
+// standsForOthers reports whether Linux gives a user's ID to others too. A user namespace shows each user that it does
+// not map under the overflow ID.
+func standsForOthers(user int, proc fs.FS) bool {
+	overflow := "65534"
+	if text, err := fs.ReadFile(proc, "sys/kernel/overflowuid"); err == nil {
+		overflow = strings.TrimSpace(string(text))
+	}
+	mapped, _ := fs.ReadFile(proc, "self/uid_map") // if it is hidden, any user may be unmapped
+	mapsAll := slices.Equal(strings.Fields(string(mapped)), []string{"0", "0", "4294967295"})
+	return strconv.Itoa(user) == overflow && !mapsAll
 }
 
 func endOf(address net.Addr) netip.AddrPort {

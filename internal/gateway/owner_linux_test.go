@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"testing/fstest"
 
 	"golang.org/x/sys/unix"
 )
@@ -64,6 +65,25 @@ func TestADefaultGatewayRefusesAnotherUser(t *testing.T) {
 	}
 	cancel()
 	<-served
+}
+
+func TestTheIDOfUnmappedUsersNamesNoOwner(t *testing.T) {
+	for _, c := range []struct {
+		user             int
+		overflow, mapped string
+		shared           bool
+	}{
+		{65534, "65534\n", "     65534       4001          1\n", true},
+		{65534, "65534\n", "", true},
+		{777, "777\n", "0 100000 65536\n", true},
+		{65534, "65534\n", "         0          0 4294967295\n", false},
+		{1000, "65534\n", "0 100000 65536\n", false},
+	} {
+		proc := fstest.MapFS{"sys/kernel/overflowuid": {Data: []byte(c.overflow)}, "self/uid_map": {Data: []byte(c.mapped)}}
+		if standsForOthers(c.user, proc) != c.shared {
+			t.Errorf("wrong for %+v", c)
+		}
+	}
 }
 
 // The kernel names root for a socket that is closed, and a listener for one that has gone.
