@@ -11,7 +11,7 @@ import (
 // maxRetryAfter keeps one mistaken answer from stopping the mail for longer.
 const maxRetryAfter = time.Hour
 
-// retryAfter returns until when a response asks its caller to wait, if it does.
+// retryAfter returns until when a response asks its caller to wait, if it does. That time may have come already.
 func retryAfter(response *http.Response, now time.Time) (time.Time, bool) {
 	var wait time.Duration
 	text := response.Header.Get("Retry-After")
@@ -19,9 +19,11 @@ func retryAfter(response *http.Response, now time.Time) (time.Time, bool) {
 		wait = time.Duration(seconds) * time.Second
 	} else if date, err := http.ParseTime(text); err == nil {
 		wait = date.Sub(now)
+	} else {
+		return now, false
 	}
 	busy := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable
-	return now.Add(min(wait, maxRetryAfter)), busy && wait > 0
+	return now.Add(min(wait, maxRetryAfter)), busy
 }
 
 // rest holds back every sender's letters for as long as the webhook has asked.

@@ -10,8 +10,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternet/lanternet/client"
@@ -27,6 +30,8 @@ const (
 	byteTime               = time.Second / 16_000
 	// A call that times out keeps an HTTP/2 connection, so only a ping shows that one has died.
 	pingAfter, pingTime = 10 * time.Second, 15 * time.Second
+	// probeTime is how long a host that has left a call unanswered has to take a new connection.
+	probeTime = 5 * time.Second
 )
 
 // WebhookSecret signs a webhook's calls, as Standard Webhooks describes.
@@ -52,15 +57,17 @@ func (s WebhookSecret) sign(id, timestamp string, body io.Reader) (string, error
 type webhook struct {
 	url    string
 	secret WebhookSecret
+	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	web    http.Client
 	rest   rest
 }
 
 func newWebhook(config *Config) *webhook {
-	return &webhook{url: config.Webhook, secret: config.WebhookSecret, web: http.Client{
+	dial := (&net.Dialer{Control: limitUnsent}).DialContext
+	return &webhook{url: config.Webhook, secret: config.WebhookSecret, dial: dial, web: http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: config.Workers, IdleConnTimeout: webhookTime,
-			DialContext: (&net.Dialer{Control: limitUnsent}).DialContext, ForceAttemptHTTP2: true,
+			DialContext: dial, ForceAttemptHTTP2: true,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTime},
 		},
 		// A redirect would turn the POST into a GET, whose success would lose the letter.
@@ -73,14 +80,19 @@ func (h *webhook) call(ctx context.Context, job *client.Job) error {
 	if err := h.rest.await(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := patience.WithTimeout(ctx, webhookTime)
+	calling, cancel := patience.WithTimeout(ctx, webhookTime)
 	defer cancel()
-	request, err := h.request(ctx, job, time.Now())
+	var used atomic.Pointer[httptrace.GotConnInfo] // nil while the call has no connection
+	calling = httptrace.WithClientTrace(calling, &httptrace.ClientTrace{
+		GetConn: func(string) { used.Store(nil) },
+		GotConn: func(info httptrace.GotConnInfo) { used.Store(&info) },
+	})
+	request, err := h.request(calling, job, time.Now())
 	if err != nil {
 		return err
 	}
 	response, err := h.web.Do(request)
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+	if err != nil && h.wasDown(ctx, used.Load()) {
 		return fmt.Errorf("%w; %w", err, client.ErrNotAttempted)
 	} else if err != nil {
 		return err
@@ -96,6 +108,22 @@ func (h *webhook) call(ctx context.Context, job *client.Job) error {
 		return fmt.Errorf("it answered %s", response.Status)
 	}
 	return nil
+}
+
+// wasDown reports whether a call that got no answer is the fault of the webhook's host, and not of the job. A host that
+// is switched off leaves its connections open, so only a new connection tells it from a webhook that hangs on a job.
+func (h *webhook) wasDown(ctx context.Context, used *httptrace.GotConnInfo) bool {
+	if used == nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	defer cancel()
+	conn, err := h.dial(ctx, "tcp", used.Conn.RemoteAddr().String())
+	if err == nil {
+		_ = conn.Close() // nothing was written
+	}
+	silence, ok := errors.AsType[net.Error](err) // after a refusal, the job may have crashed the webhook
+	return ok && silence.Timeout() || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
 // upload is the body of a call, and puts its timeout off when the connection takes more of it.
