@@ -37,7 +37,7 @@ func (s *Sending) hasRecord() bool {
 	return s.post == nil || s.post.opening.Envelope.Origin == mail.Origin{}
 }
 
-// restore gives records to the letters that lack them, and applies the retention.
+// restore gives records to the letters that lack them, and sets the retention.
 func (rs *Records) restore() error {
 	c, now := rs.c, time.Now()
 	if c.store.db == nil {
@@ -51,8 +51,11 @@ func (rs *Records) restore() error {
 			}
 		}
 		keep, had := sent.Keep(c.config.Keep), l.Keep()
-		if (sent.Keep{For: cmp.Or(keep.For, had.For), Bytes: cmp.Or(keep.Bytes, had.Bytes)}) != had || l.IsOverdue(now) {
+		if (sent.Keep{For: cmp.Or(keep.For, had.For), Bytes: cmp.Or(keep.Bytes, had.Bytes)}) != had {
 			c.store.note(sent.Func(func(l *sent.Ledger) { l.SetKeep(keep) }))
+		}
+		if keep.For != 0 && keep.For < had.For { // the user has asked for this very erasure
+			c.store.note(sent.Func(func(l *sent.Ledger) { l.Trim(now) }))
 		}
 		c.store.add(nil)
 		if due := l.Queued(sent.ToStamp, 1); len(due) > 0 {
@@ -99,6 +102,7 @@ func (rs *Records) end(letters []*Sending) {
 			change.After = s.post.opening.After
 		}
 		c.store.note(change)
+		c.store.checkClock(now)
 	}
 	rs.keeping.saveSoon()
 	rs.keeping.stampFor(now)
@@ -150,7 +154,7 @@ func (rs *Records) view(read func(*sent.Ledger) error) error {
 	}
 	var overdue bool
 	err := cmp.Or(rs.commit(), c.store.view(func(l *sent.Ledger) error {
-		if overdue = l.IsOverdue(time.Now()); overdue {
+		if overdue = l.IsOverdue(c.store.provenTime()); overdue {
 			return nil
 		}
 		return read(l)

@@ -56,6 +56,7 @@ func TestRecords(t *testing.T) {
 		"AreOnlyPendingWithoutAStore":   recordsAreOnlyPendingWithoutAStore,
 		"WithdrawOnlyWhatNoNodeHasSeen": recordsWithdrawOnlyWhatNoNodeHasSeen,
 		"AreStampedAtTheNextStart":      recordIsStampedAtTheNextStart,
+		"OutlastAWrongClock":            recordsOutlastAWrongClock,
 		"KeepAConfirmation":             recordKeepsAConfirmation,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -130,11 +131,35 @@ func recordsKeepToTheirRetention(w *world, config client.Config, to client.Ident
 	w.delivered(owed, time.Minute)
 	config.Keep = client.Keep{} // the directory remembers it
 	c = w.reopen(c, config)
-	time.Sleep(59 * time.Minute)
+	time.Sleep(30 * time.Minute)
+	w.check(c.Records.Erase(w.sendAndList(c)[0].Serial)) // a receipt bears the clock out
+	time.Sleep(29 * time.Minute)
 	w.lists(c, "2:delivered 1:delivered")
 	time.Sleep(2 * time.Minute)
 	w.check(c.Records.SetKey(w.lists(c, "2:delivered")[0].Serial, ""))
 	w.lists(c, "")
+}
+
+// sendAndList has a message delivered, and returns the records.
+func (w *world) sendAndList(c *client.Client) []client.Record {
+	w.delivered(w.send(c, "hello"), time.Minute)
+	_, records := w.listed(c, client.Query{})
+	return records
+}
+
+// To the client the network's keys look long retired, as they do under a clock that is 40 days ahead.
+func recordsOutlastAWrongClock(w *world, config client.Config, _ client.Identity) {
+	c := w.open(config)
+	w.sendAndList(c)
+	w.check(c.Close())
+	time.Sleep(40 * 24 * time.Hour)
+	c = w.open(config)
+	second := w.send(c, "second")
+	time.Sleep(time.Minute)
+	w.lists(c, "2:pending 1:delivered")
+	w.grow(func(b *chaintest.Builder) { b.RenewAll() })
+	w.delivered(second, 10*time.Minute)
+	w.lists(c, "2:delivered")
 }
 
 func recordsAreOnlyPendingWithoutAStore(w *world, config client.Config, to client.Identity) {

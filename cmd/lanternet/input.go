@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternet/lanternet/internal/steadyfile"
 	"github.com/lanternet/lanternet/internal/textfile"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -29,7 +30,10 @@ func refuseFileNames(to string, words []string) error {
 
 // lineInput reads the messages of `send --lines`: the lines of a text, but for the blank ones.
 type lineInput struct {
-	end    inputEnd
+	end inputEnd
+	// unterminated takes a pipe's last line though it has no newline.
+	unterminated bool
+
 	mutex  sync.Mutex
 	blanks []int // for each blank line, how many messages came before it
 }
@@ -50,7 +54,7 @@ func (in *lineInput) skip(messages int) {
 
 // read yields each message, and then the error if the input ends with one.
 func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
-	text, err := textfile.NewReader(r)
+	text, err := textfile.NewReader(steadyfile.Reader(r))
 	if err != nil {
 		if !errors.Is(err, io.EOF) {
 			yield(nil, err)
@@ -63,7 +67,7 @@ func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
 	lines.Split(func(data []byte, ended bool) (int, []byte, error) {
 		advance, line, err := scanLine(data, ended && lines.Err() == nil)
 		if advance > 0 && data[advance-1] != '\n' {
-			err = in.end.confirm()
+			err = in.checkLast(r, line)
 		}
 		return advance, line, err
 	})
@@ -82,6 +86,26 @@ func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
 	} else if err != nil {
 		yield(nil, err)
 	}
+}
+
+var errUnterminated = errors.New("the pipe's last line has no newline, so its writer may have died within it " +
+	"(--unterminated sends such a line)")
+
+// checkLast judges a last line that has no newline. The end of a pipe does not show that its writer had finished.
+func (in *lineInput) checkLast(r io.Reader, line []byte) error {
+	if err := in.end.confirm(); err != nil {
+		return err
+	}
+	if in.unterminated || !isPipe(r) || len(bytes.TrimSpace(line)) == 0 {
+		return nil
+	}
+	return errUnterminated
+}
+
+func isPipe(r io.Reader) bool {
+	file, _ := r.(*os.File)
+	info, err := file.Stat() // which fails for nil
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 }
 
 var errLoneCR = errors.New(`a carriage return is inside a line, and may or may not end it (tr '\r' '\n' converts them)`)

@@ -1,12 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+
+	"github.com/lanternet/lanternet/client"
 )
 
 func TestInputThatFailsInALineGivesOnlyWholeLines(t *testing.T) {
@@ -65,5 +71,75 @@ func TestTheCountOfSavedLinesIncludesBlankOnes(t *testing.T) {
 		if got := input.linesThrough(messages); got != want {
 			t.Errorf("%d messages are in the first %d lines, and not %d", messages, want, got)
 		}
+	}
+}
+
+func TestAnInterruptionIsNotTheEndOfTheLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		turns := newLineTurns(ctx, func(yield func([]byte, error) bool) {
+			for yield([]byte("order"), nil) {
+			}
+		})
+		cancel()
+		synctest.Wait()
+		var last error
+		for _, last = range turns.turn(ctx, func() bool { return false }) {
+		}
+		if turns.ended || last == nil {
+			t.Errorf("the turn ends with %v, and the input counts as ended: %v", last, turns.ended)
+		}
+	})
+}
+
+func TestHalfALineIsNoMessage(t *testing.T) {
+	const text = "pay 1000\npay 30"
+	piped := func(t *testing.T) *os.File {
+		r, w, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.WriteString(text)
+		w.Close()
+		return r
+	}
+	saved := func(t *testing.T) *os.File {
+		path := filepath.Join(t.TempDir(), "orders")
+		os.WriteFile(path, []byte(text), 0o600)
+		file, _ := os.Open(path)
+		return file
+	}
+	for name, c := range map[string]struct {
+		open                func(*testing.T) *os.File
+		unterminated, grows bool
+		want                error
+	}{
+		"Pipe":         {open: piped, want: errUnterminated},
+		"PipeWithFlag": {open: piped, unterminated: true},
+		"File":         {open: saved},
+		"GrowingFile":  {open: saved, grows: true, want: client.ErrFileChanged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file, input := c.open(t), lineInput{unterminated: c.unterminated}
+			defer file.Close()
+			var got []string
+			var failure error
+			input.read(file, func(line []byte, err error) bool {
+				if failure = err; err == nil {
+					got = append(got, string(line))
+				}
+				if c.grows {
+					os.WriteFile(file.Name(), []byte(text+"0"), 0o600)
+				}
+				return true
+			})
+			want := strings.Split(text, "\n")
+			if c.want != nil {
+				want = want[:1]
+			}
+			if !slices.Equal(got, want) || !errors.Is(failure, c.want) {
+				t.Errorf("the lines are %q, and end with %v", got, failure)
+			}
+		})
 	}
 }

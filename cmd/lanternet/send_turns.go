@@ -55,12 +55,12 @@ func (s *sendRun) sendInTurns(
 	waiting.invite()
 	s.turns = newLineTurns(ctx, payloads)
 	for {
-		err := s.finish(c, s.sendAll(ctx, c, to, s.turns.turn(waiting.any), (*sendResult).write))
+		err := s.finish(c, s.sendAll(ctx, c, to, s.turns.turn(ctx, waiting.any), (*sendResult).write))
 		if err != nil || s.turns.ended {
 			return err
 		}
 		if err = s.turns.awaitTurn(ctx); s.turns.ended {
-			return err
+			return nil
 		}
 		if err == nil {
 			c, err = s.ready(ctx)
@@ -80,15 +80,14 @@ type inputLine struct {
 // lineTurns divides an input into turns, between which other commands can use the client's state.
 // A turn ends when no line is ready and another command waits.
 type lineTurns struct {
-	lines chan inputLine
-	first *inputLine // of the next turn
-	ended bool       // the input has been read to its end
+	lines chan inputLine // is closed only at the input's own end
+	first *inputLine     // of the next turn
+	ended bool           // the input has been read to its end
 }
 
 func newLineTurns(ctx context.Context, payloads iter.Seq2[[]byte, error]) *lineTurns {
 	t := &lineTurns{lines: make(chan inputLine, 16)}
 	go func() {
-		defer close(t.lines)
 		for payload, err := range payloads {
 			select {
 			case t.lines <- inputLine{bytes.Clone(payload), err}:
@@ -96,12 +95,13 @@ func newLineTurns(ctx context.Context, payloads iter.Seq2[[]byte, error]) *lineT
 				return
 			}
 		}
+		close(t.lines)
 	}()
 	return t
 }
 
 // turn returns the lines of one turn.
-func (t *lineTurns) turn(wanted func() bool) iter.Seq2[[]byte, error] {
+func (t *lineTurns) turn(ctx context.Context, wanted func() bool) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		if t.first != nil && !yield(t.first.payload, t.first.err) {
 			return
@@ -114,6 +114,9 @@ func (t *lineTurns) turn(wanted func() bool) iter.Seq2[[]byte, error] {
 				if t.ended = !more; t.ended || !yield(next.payload, next.err) {
 					return
 				}
+			case <-ctx.Done():
+				yield(nil, context.Cause(ctx))
+				return
 			case <-look.C:
 				if len(t.lines) == 0 && wanted() {
 					return

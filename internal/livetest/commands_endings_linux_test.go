@@ -57,7 +57,7 @@ func sendOutlivesAClosedPipe(l *live) {
 		l.check(reader.Close())
 		var said strings.Builder
 		send := l.command("lanternet", "send", "bob", "--lines", flag)
-		send.Stdin, send.Stdout, send.Stderr = strings.NewReader(strings.Join(numbers(lines), "\n")), writer, &said
+		send.Stdin, send.Stdout, send.Stderr = strings.NewReader(strings.Join(numbers(lines), "\n")+"\n"), writer, &said
 		ended := send.Run()
 		l.check(writer.Close())
 		l.lanternet(0, "", "send", "--resume")
@@ -80,7 +80,7 @@ func fullPipeKeepsNoCommandFromEnding(l *live) {
 		size, err := unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, 1)
 		l.check(err)
 		cmd := l.command("lanternet", args...)
-		cmd.Stdin, cmd.Stdout = strings.NewReader(strings.Join(numbers(size/100), "\n")), writer
+		cmd.Stdin, cmd.Stdout = strings.NewReader(strings.Join(numbers(size/100), "\n")+"\n"), writer
 		l.check(cmd.Start())
 		for held := 0; held < size-1000 && l.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			held, err = unix.IoctlGetInt(int(reader.Fd()), unix.TIOCINQ)

@@ -33,7 +33,7 @@ func sendSaysWhichLinesItHasNotTaken(l *live) {
 	l.name("me", "00")
 	bob, texts := l.name("bob", "01"), numbers(5000)
 	restart := l.stop(l.members(bob)[:3])
-	code, output := l.attempt(strings.Join(texts, "\n"), nil, "send", "bob", "--lines", "--timeout", "5s")
+	code, output := l.attempt(strings.Join(texts, "\n")+"\n", nil, "send", "bob", "--lines", "--timeout", "5s")
 	restart()
 	l.lanternet(0, "", "send", "--resume")
 	_, err := l.net.Settle(l.ctx, func(int, int) {})
@@ -75,7 +75,7 @@ func recvSyncsBeforeItAcknowledges(l *live) {
 func recvLeavesWhatAPipeHolds(l *live) {
 	l.name("me", "00")
 	bob := l.name("bob", "11")
-	l.lanternet(0, strings.Join(numbers(100), "\n"), "send", "bob", "--lines")
+	l.lanternet(0, strings.Join(numbers(100), "\n")+"\n", "send", "bob", "--lines")
 	l.attempt("", []string{"sh", "-c", `("$0" "$@"; touch ended) | (read -r line; for i in $(seq 50); do [ -e ended ] || sleep 0.1; done)`}, "recv", "bob", "--drain")
 	time.Sleep(time.Second)
 	if left := len(l.drain(bob)); left < 99 {

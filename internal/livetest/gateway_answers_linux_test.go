@@ -108,7 +108,7 @@ func gatewayDropsFetchedMailThatIsDiscarded(l *live) {
 		l.name(name, "00")
 		g := l.gateway(name, fmt.Sprint("--leases=", c.leases))
 		spammer, next := client.IdentityOf(l.name(name+"-spammer", "10")), g.takeLease
-		l.lanternet(0, strings.Join(numbers(20), "\n"), "send", name, "--lines", "--as", name+"-spammer")
+		l.lanternet(0, strings.Join(numbers(20), "\n")+"\n", "send", name, "--lines", "--as", name+"-spammer")
 		if !c.leases {
 			next = g.firstEvent
 			next()

@@ -158,7 +158,7 @@ func gatewayStaysInStepWhenItsJournalFails(l *live) {
 func gatewayExitsWhenItsClientFails(l *live) {
 	l.name("me", "00")
 	l.name("bob", "10")
-	l.lanternet(0, strings.Join(numbers(300), "\n"), "send", "bob", "--lines")
+	l.lanternet(0, strings.Join(numbers(300), "\n")+"\n", "send", "bob", "--lines")
 	g := l.gateway("bob")
 	response, err := http.Get(fmt.Sprint(g.url.Load(), "/v1/mail"))
 	l.check(err)

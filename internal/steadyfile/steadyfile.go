@@ -31,25 +31,29 @@ func Reader(content io.Reader) io.Reader {
 	}
 	// Another machine's clock may have given the file its time, which can then be in the future.
 	quiet := time.Now().Add(quietTime - time.Since(before.ModTime()).Abs())
-	return io.MultiReader(content, &end{file, before.Size(), before.ModTime(), quiet})
+	return &watched{content, file, before.Size(), before.ModTime(), quiet}
 }
 
-// end has no bytes, and fails if its file is not as it was.
-type end struct {
+// watched gives a file's bytes for as long as the file is as it was.
+type watched struct {
+	content io.Reader
 	file    statter
 	size    int64
 	written time.Time
 	quiet   time.Time
 }
 
-func (e *end) Read([]byte) (int, error) {
-	time.Sleep(time.Until(e.quiet))
-	after, err := e.file.Stat()
+func (w *watched) Read(p []byte) (int, error) {
+	n, ended := w.content.Read(p)
+	if errors.Is(ended, io.EOF) {
+		time.Sleep(time.Until(w.quiet))
+	}
+	after, err := w.file.Stat()
 	if err != nil {
 		return 0, err
 	}
-	if after.Size() != e.size || !after.ModTime().Equal(e.written) {
+	if after.Size() != w.size || !after.ModTime().Equal(w.written) {
 		return 0, fmt.Errorf("%s: %w", after.Name(), ErrChanged)
 	}
-	return 0, io.EOF
+	return n, ended
 }

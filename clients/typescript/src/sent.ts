@@ -9,6 +9,7 @@ import type { Bulk } from "./bulk.js";
 import { Envelope } from "./envelope.js";
 import { Opening } from "./letter.js";
 import { Attestation, Position, type Receipt, windowMessages } from "./mail.js";
+import { Serials } from "./serials.js";
 import { Queue, recordsOf, sortable, type Store } from "./store.js";
 import { atMost, bytes, convert, decode, type Decoded, encode, Hash, type Hex, list, optional, struct, time } from "./wire.js";
 
@@ -157,7 +158,9 @@ export class Ledger {
   private gathering?: { rows: Row[]; saved: Promise<void> };
   /** The rows that the store has failed to take. They are listed from here, and go with the next write. */
   private unsaved: Row[] = [];
-  private serial = 0;
+  private readonly serials = new Serials((least) => this.work.run(() => this.serialsFrom(least)));
+  /** Both clocks, when a receipt's key was last found to be live. That bears the wall clock out. */
+  private checked?: { wall: number; monotonic: number };
 
   private constructor(
     private readonly store: Store, private readonly bulk: Bulk, private readonly keep: Keep,
@@ -176,12 +179,21 @@ export class Ledger {
     return new Ledger(store, bulk, keep, { ...index, next: current ? open.number : index.next }, current ? rowsIn(open.rows) : []);
   }
 
+  /** Takes the serials of the letters that an earlier client has left pending. Call it before `nextSerial`. */
+  resume(pending: number[]): Promise<void> {
+    return this.serials.resume(pending, [...this.index.pieces.map(({ most }) => most), ...this.open.map(({ serial }) => serial)]);
+  }
+
   /** Returns the serial of a letter that is sent now. */
   nextSerial(): number {
-    const now = Date.now() * 1000;
-    const behind = this.serial - now;
-    // Letters of one moment keep their order. But a clock that was far ahead must not date all later ones.
-    return (this.serial = behind >= 0 && behind < 1e6 ? this.serial + 1 : now);
+    return this.serials.next();
+  }
+
+  /** Returns at least the serials of all rows from one on. */
+  private async serialsFrom(least: number): Promise<number[]> {
+    const rows = [this.unsaved, this.open];
+    for (const piece of this.index.pieces) if (piece.most >= least) rows.push(await this.read(piece));
+    return rows.flat().map(({ serial }) => serial);
   }
 
   /**
@@ -190,6 +202,8 @@ export class Ledger {
    */
   add(all: Ending[], run?: Decoded<typeof Run>): Promise<void> {
     const endings = all.filter(hasRecord);
+    for (const { serial } of all) this.serials.ended(serial);
+    if (run) this.checkClock();
     const [first] = endings;
     if (!first || this.keep.for === 0) return this.flush();
     const rows = endings.map(({ serial, address, state, message, ...details }) => {
@@ -225,7 +239,7 @@ export class Ledger {
   /** Returns the old rows that last and that no new row replaces, and then the new rows. */
   private updated(old: Row[], rows: Row[]): Row[] {
     const again = new Set(rows.map(({ serial }) => serial));
-    return [...sift(old, (row) => this.lasts(row) && !again.has(row.serial)), ...rows];
+    return [...sift(old, (row) => this.stays(row) && !again.has(row.serial)), ...rows];
   }
 
   /** Saves rows in the place of the open ones. */
@@ -262,21 +276,34 @@ export class Ledger {
   /** Drops the pieces whose retention is over, the oldest first. */
   private async dropPieces(): Promise<void> {
     let size = this.index.pieces.reduce((sum, piece) => sum + piece.size, 0);
-    const over = new Set(this.index.pieces.filter((piece) => (!this.lasts(piece) || size > this.keep.bytes) && ((size -= piece.size), true)));
+    const over = new Set(this.index.pieces.filter((piece) => (!this.stays(piece) || size > this.keep.bytes) && ((size -= piece.size), true)));
     for (const group of new Set([...over].map((piece) => piece.group))) {
       await this.saveGroup(group, this.index.pieces.filter((piece) => piece.group !== group || !over.has(piece)));
     }
   }
 
-  private lasts({ ended }: { ended: number }): boolean {
-    return this.keep.for > 0 && Date.now() - ended <= this.keep.for;
+  private lasts({ ended }: { ended: number }, now = Date.now()): boolean {
+    return this.keep.for > 0 && now - ended <= this.keep.for;
+  }
+
+  /** Is `lasts` for erasing, which goes by the last check and the monotonic clock. So no step of the clock erases a row. */
+  private stays(row: { ended: number }): boolean {
+    const { checked } = this;
+    return this.lasts(row, checked ? checked.wall + performance.now() - checked.monotonic : 0);
+  }
+
+  /** Notes that the network has just borne the clock out. */
+  checkClock(): void {
+    const first = !this.checked;
+    this.checked = { wall: Date.now(), monotonic: performance.now() };
+    if (first) this.trim().catch(() => {}); // the next piece or client does
   }
 
   /** Drops what the retention no longer allows. */
   trim(): Promise<void> {
     return this.work.run(async () => {
       await this.dropPieces();
-      const rows = sift(this.open, (row) => this.lasts(row));
+      const rows = sift(this.open, (row) => this.stays(row));
       if (rows !== this.open) await this.saveOpen(rows);
     });
   }

@@ -58,8 +58,33 @@ describe("a ledger", () => {
     const later = Date.now() + 61_000;
     t.mock.method(Date, "now", () => later);
     assert.deepEqual(await serials(ledger), []);
+    const before = await size();
+    await ledger.trim();
+    assert.equal(await size(), before, "the clock alone has erased records");
+    ledger.checkClock();
     await ledger.trim();
     assert.ok((await size()) < 20);
+  });
+
+  test("gives each letter a record of its own, however the clock steps and clients restart", async (t) => {
+    const store = memoryStore();
+    let [now, seed, ledger] = [Date.now(), 1, await load(store)];
+    const draw = (below: number) => (seed = (seed * 48271) % 2147483647) % below;
+    t.mock.method(Date, "now", () => now);
+    const [pending, all, start] = [[] as number[], [] as number[], now];
+    let onTime = 0;
+    for (let step = 0; step < 600; step++) {
+      now = draw(20) === 0 ? start + 2000 * draw(10) : now + 500 * draw(2);
+      if (draw(50) === 0) await (ledger = await load(store)).resume(pending);
+      const serial = ledger.nextSerial();
+      pending.push(serial);
+      all.push(serial);
+      if (Math.abs(serial - now * 1000) <= 1e6) onTime++;
+      if (pending.length > 5) await ledger.add([ending(pending.splice(draw(pending.length), 1)[0]!)]);
+    }
+    await ledger.add(pending.map(ending));
+    assert.deepEqual(await serials(ledger), all.sort((a, b) => b - a));
+    assert.ok(onTime > 500, `only ${onTime} have their time`);
   });
 });
 

@@ -56,7 +56,7 @@ func (m *machine) drain(name string, flags ...string) outcome {
 // sendAll has texts delivered.
 func (w *world) sendAll(m *machine, as, to string, texts ...string) {
 	cmd := m.user("send", to, "--lines", "--as", as)
-	cmd.Stdin = strings.NewReader(strings.Join(texts, "\n"))
+	cmd.Stdin = strings.NewReader(strings.Join(texts, "\n") + "\n")
 	if code, _, stderr := m.run(cmd); code != 0 {
 		w.Fatalf("send ended with %d: %s", code, stderr)
 	}

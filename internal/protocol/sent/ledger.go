@@ -21,6 +21,7 @@ const (
 	tableAnnex  = 'x' // by serial and kind
 	tableShared = 'b' // by hash: what the proofs of several records have in common
 	tableUsers  = 'u' // likewise: how many records need that
+	tablePayers = 'v' // likewise: how many of those are droppable
 
 	indexState     = 's' // by state, the newest first
 	indexRecipient = 't' // by recipient and state, the newest first
@@ -56,11 +57,12 @@ var DefaultKeep = Keep{For: 30 * 24 * time.Hour, Bytes: 32 << 20}
 // totals is the ledger's one record about itself.
 type totals struct {
 	serial, place uint64 // the latest
-	bytes         uint64 // of the droppable records, and of all that records share
+	bytes         uint64 // of the droppable records, and of the shared parts that they need
 	keepFor       uint64 // in milliseconds, plus one. It and keepBytes are zero until they are set
 	keepBytes     uint64
 	reviewed      []byte // the mark by which the receipts of keys are judged
 	reviewFrom    []byte // the index entry that is next in that, or empty
+	overcounts    bool   // bytes still has all shared parts, as before there was a tablePayers
 }
 
 func (t *totals) Code(c *wire.Coder) {
@@ -69,6 +71,12 @@ func (t *totals) Code(c *wire.Coder) {
 	}
 	c.Bytes(&t.reviewed, math.MaxInt32)
 	c.Bytes(&t.reviewFrom, math.MaxInt32)
+	if c.Reading() {
+		t.overcounts = c.Remaining() == 0
+	}
+	if !t.overcounts {
+		c.Fixed([]byte{0})
+	}
 }
 
 // Ledger is one transaction's view of the records.
@@ -285,7 +293,7 @@ func (l *Ledger) reindex(serial uint64, old, r *Record) {
 			l.store.Put(key, value)
 		}
 	}
-	l.reshare(old.sharedParts(), r.sharedParts())
+	l.reshare(old, r)
 }
 
 // Annex returns nil if the record has none of that kind.
@@ -323,7 +331,7 @@ func (l *Ledger) SetKeep(keep Keep) {
 	}
 }
 
-// IsOverdue reports whether Trim would drop a record.
+// IsOverdue reports whether Trim has anything to do.
 func (l *Ledger) IsOverdue(now time.Time) bool {
 	oldest := l.under([]byte{indexDroppable}, 1)
 	return len(oldest) > 0 && !l.keeps(oldest[0], now)
@@ -334,8 +342,12 @@ func (l *Ledger) keeps(r *Record, now time.Time) bool {
 	return keep.For > 0 && now.Sub(r.Ended) <= keep.For && l.totals.bytes <= uint64(keep.Bytes)
 }
 
-// Trim drops the records whose retention is over, in the order in which they ended.
+// Trim drops the records whose retention is over, in the order in which they ended. The time must rest on more
+// than the machine's clock. With the zero time no record is too old.
 func (l *Ledger) Trim(now time.Time) {
+	if l.totals.overcounts {
+		l.recount()
+	}
 	from := []byte{indexDroppable}
 	for step := 1; l.err == nil; step = min(2*step, 1024) {
 		oldest := l.between(from, []byte{indexDroppable + 1}, step)

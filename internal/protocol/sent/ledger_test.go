@@ -146,6 +146,50 @@ func TestRetentionDropsTheOldestThatHaveEndedAndHaveNoKey(t *testing.T) {
 	}
 }
 
+// Random records come, change their keys and go. In the middle the ledger becomes one of the release that counted all
+// shared parts.
+func TestOnlyWhatDroppingWouldFreeCountsAgainstTheSize(t *testing.T) {
+	r, store := rand.New(rand.NewPCG(3, 4)), kv.NewMemory()
+	for step := range uint64(300) {
+		err := Commit(store, []Change{Func(func(l *Ledger) {
+			if step == 150 {
+				for _, record := range all(l) {
+					l.pay(record.paidParts(), nil)
+				}
+				l.totals.bytes, l.totals.overcounts = 1<<40, true
+			}
+			key := []string{"", fmt.Sprint(r.IntN(40))}[r.IntN(2)]
+			deliver(l, begin(l, byte(r.IntN(2)), step+1, key, start), start)
+			switch records := all(l); r.IntN(4) {
+			case 0:
+				l.Erase(records[r.IntN(len(records))].Serial)
+			case 1:
+				record := records[r.IntN(len(records))]
+				record.Key = key
+				l.Put(record)
+			}
+		})}, start)
+		err = errors.Join(err, With(store, func(l *Ledger) error {
+			want, parts := uint64(0), map[quorum.Hash]bool{}
+			for _, record := range all(l) {
+				want += record.charge(record.encode())
+				for _, name := range record.sharedParts() {
+					if part, _ := store.Get(kv.Key(tableShared, name[:])); record.Key == "" && !parts[name] {
+						want, parts[name] = want+uint64(len(part)), true
+					}
+				}
+			}
+			if l.totals.bytes != want || step > 100 && len(parts) < 10 {
+				return fmt.Errorf("%d bytes are counted, and dropping would free %d in %d parts", l.totals.bytes, want, len(parts))
+			}
+			return nil
+		}))
+		if err != nil {
+			t.Fatalf("step %d: %v", step, err)
+		}
+	}
+}
+
 func TestARunsHashesLastAsLongAsAnyOfItsRecords(t *testing.T) {
 	inLedger(t, func(l *Ledger) {
 		for _, count := range []uint64{2, 1, 3} {

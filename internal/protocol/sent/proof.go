@@ -80,35 +80,86 @@ func (l *Ledger) SetProof(r *Record, d *dossier.Dossier) {
 	l.share(r.proof.links, wire.Encode(codeLinks(d)))
 }
 
+// paidParts returns the shared parts that count against the retention's size for a record's sake.
+func (r *Record) paidParts() []quorum.Hash {
+	if r == nil || !r.droppable() {
+		return nil
+	}
+	return r.sharedParts()
+}
+
 // share keeps the longest value that it is given for a name.
 func (l *Ledger) share(name quorum.Hash, value []byte) {
 	key := kv.Key(tableShared, name[:])
 	if kept, _ := l.store.Get(key); len(kept) < len(value) {
 		l.store.Put(key, value)
-		l.totals.bytes += uint64(len(value) - len(kept))
+		if _, paid := l.store.Get(kv.Key(tablePayers, name[:])); paid {
+			l.totals.bytes += uint64(len(value) - len(kept))
+		}
 	}
 }
 
-// reshare follows a change of the shared parts that a record needs. A part goes with the last record that needs it.
-func (l *Ledger) reshare(had, has []quorum.Hash) {
+// reshare follows a change of a record, of which either version may be nil. A shared part goes with the last record
+// that needs it, and counts only while a droppable one does, since dropping others would not free it.
+func (l *Ledger) reshare(old, r *Record) {
+	if !l.totals.overcounts {
+		l.pay(old.paidParts(), r.paidParts())
+	}
+	_, unused := l.countUsers(tableUsers, old.sharedParts(), r.sharedParts())
+	for _, name := range unused {
+		l.store.Delete(kv.Key(tableShared, name[:]))
+	}
+}
+
+func (l *Ledger) pay(had, has []quorum.Hash) {
+	size := func(names []quorum.Hash) (bytes uint64) {
+		for _, name := range names {
+			part, _ := l.store.Get(kv.Key(tableShared, name[:]))
+			bytes += uint64(len(part))
+		}
+		return bytes
+	}
+	first, last := l.countUsers(tablePayers, had, has)
+	l.totals.bytes += size(first) - size(last)
+}
+
+// countUsers follows a change of the parts that a record uses. It returns those of which that is the first user, and
+// those of which it was the last.
+func (l *Ledger) countUsers(table byte, had, has []quorum.Hash) (first, last []quorum.Hash) {
 	for i, name := range slices.Concat(has, had) {
 		if slices.Contains(had, name) && slices.Contains(has, name) {
 			continue
 		}
-		key := kv.Key(tableUsers, name[:])
+		key := kv.Key(table, name[:])
 		value, _ := l.store.Get(key)
 		users, _ := binary.Uvarint(value) // 0 if there are none
 		switch {
 		case i < len(has):
 			l.store.Put(key, binary.AppendUvarint(nil, users+1))
+			if users == 0 {
+				first = append(first, name)
+			}
 		case users > 1:
 			l.store.Put(key, binary.AppendUvarint(nil, users-1))
 		default:
-			part, _ := l.store.Get(kv.Key(tableShared, name[:]))
-			l.totals.bytes -= uint64(len(part))
-			l.store.Delete(kv.Key(tableShared, name[:]))
 			l.store.Delete(key)
+			last = append(last, name)
 		}
+	}
+	return first, last
+}
+
+// recount works out the totals of a ledger that has counted all shared parts. It reads only the droppable records.
+func (l *Ledger) recount() {
+	l.totals.bytes, l.totals.overcounts = 0, false
+	var paid []quorum.Hash
+	for _, r := range l.under([]byte{indexDroppable}, math.MaxInt) {
+		l.totals.bytes += r.charge(r.encode())
+		paid = append(paid, r.paidParts()...)
+	}
+	slices.SortFunc(paid, func(a, b quorum.Hash) int { return bytes.Compare(a[:], b[:]) }) // a store adds keys fastest in order
+	for i := range paid {
+		l.pay(nil, paid[i:i+1])
 	}
 }
 
