@@ -124,7 +124,7 @@ What is left of [WA54](bugs/WA54.md) has the same cause: a gateway that cannot w
 | Idea | Why it fails |
 |---|---|
 | Find the pipe's writer in `/proc`, and ask for its exit status | It may be gone before `send` starts, or be behind `ssh` or `cat`. |
-| Refuse a last line without a newline | Ordinary files lack one. A writer that dies between two lines, or within a whole message, still passes. |
+| Refuse a last line without a newline | [Done](bugs/WX7.md) for pipes. A writer that dies between two lines, or within a whole message, still passes. |
 | Offer that as a flag | It was [built](impossible-whole-lines.patch), and left out: whoever knows of the danger can write to a file first, which covers all three cases. |
 
 ## Waits and refusals

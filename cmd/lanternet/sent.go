@@ -24,8 +24,9 @@ const sentHelp = `List what became of the messages that "lanternet send" has sav
 first. That needs no network. With a record's serial, show that one, write its
 receipt file, or erase it. A record holds no content.
 
-Records are kept for 30 days after their messages have ended, and in 32 MiB, which
-holds some tens of thousands. --keep-for and --keep-size change that from then on.
+Records are kept for 30 days after their messages have ended, until the next receipt,
+and in 32 MiB, which holds some tens of thousands.
+--keep-for and --keep-size change that from then on.
 A record stays while the file of a "send --receipt" is yet to be written.
 
 A receipt lasts only with a stamp. It gets one from a "send" that runs between five

@@ -1,15 +1,15 @@
-# KN13. `send` delivers what a pipe's writer had written when it died, even half a line
+# KN13. Without `--lines`, `send` delivers what a pipe's writer had written when it died
 
-State: limit. [A later attempt](../impossible.md#the-fact-never-reaches-the-program) found no cure either.
+State: open.
 
 **Found by.** A review of what the files of fixed bugs admit.
 
-**How it showed.** A pipe's writer was killed within the line `pay 3000`, and the recipient read `pay 30`.
+**How it showed.** A pipe's writer was killed within `pay 3000`, and the recipient read `pay 30`.
 
-**Cause.** The end of a dead writer's pipe looks like a last line with no newline ([CF5](CF5.md)).
+**Cause.** The end of a dead writer's pipe looks like any other end ([CF5](CF5.md)).
 
-**Fix.** One was built, and dropped: refuse a last line that has no newline. The script then passes. But `printf 'a\nb'` and `cat` of such a file fail too, which work in the last release and are far commoner. Two tests of the command failed, and four live ones feed it so.
-A writer that dies after `pay 30` and one that means it give the same bytes and the same end, so no reader can refuse only the first. Its exit status is its parent's, and it may be gone before `send` starts.
+**Fix.** `--lines` refuses half a line ([WX7](WX7.md)). A whole message has no such mark, and nor has a writer that dies between two lines.
+A writer that dies after `pay 30` and one that means it give the same bytes and the same end. Its exit status is its parent's, and it may be gone before `send` starts. [Other ideas](../impossible.md#the-fact-never-reaches-the-program) fail too.
 
 This file also listed holes that other fixes had left. Four now have files: [LM1](LM1.md), [LM2](LM2.md), [LM3](LM3.md) and [LM8](LM8.md). The rest were weighed on paper only. [CL6](CL6.md)'s is fixed: `recv` says when it passes over a probe.
 
@@ -21,4 +21,4 @@ This file also listed holes that other fixes had left. Four now have files: [LM1
 | [K13](K13.md), [BJ4](BJ4.md) | Copies of a node's memory can sign against each other. | No process can tell that it is a copy. It counts as one hostile member. |
 | [SY4](SY4.md) | A salvage may serve mail twice. | Only to a client of your own: both of ours drop the repeat. Left to try: remember what each call has had. |
 
-**Test.** `TestOpenBugs/KN13` demands exactly what was written, in order. `make open-bugs ONLY=KN13` runs [its script](../../internal/livetest/openbugs/scripts/kn13.py).
+**Test.** `TestOpenBugs/KN13` is expected to fail. `make open-bugs ONLY=KN13` runs [its script](../../internal/livetest/openbugs/scripts/kn13.py).

@@ -10,6 +10,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
+- [KN13](KN13.md): Without `--lines`, `send` takes the death of a pipe's writer for the end of its message. (`TestOpenBugs/KN13`)
+
 ## Limits that can lose mail or answer wrongly
 
 These are not open, since [every attempt at a fix has failed](../impossible.md). Each has a test of the safest answer.
@@ -19,7 +21,6 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [LM6](LM6.md)
 - [KN10](KN10.md)
 - [KN8](KN8.md)
-- [KN13](KN13.md)
 - [LO74](LO74.md)
 - [GS1](GS1.md)
 - [GS2](GS2.md)

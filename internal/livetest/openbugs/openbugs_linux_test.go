@@ -92,7 +92,7 @@ var scripts = []script{
 	fixed("WA40"),
 	fixed("WA41"),
 	fixed("WA55"),
-	fixed("KN13"), // a limit, whose script demands the safe answer
+	{bugID: "KN13", symptom: `half a message arrives`},
 	fixed("WA61"),
 	fixed("HG17"),
 	fixed("HG16"),

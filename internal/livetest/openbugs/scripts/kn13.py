@@ -1,7 +1,4 @@
-"""The writer of a pipe into `send --lines` is killed within a line. In the control it has finished that line.
-
-That looks like a file with no last newline, so all that was written must arrive, as it was written and in order.
-"""
+"""The writer of a pipe into `send` is killed within its message. In the control it has finished that."""
 
 import subprocess
 from pathlib import Path
@@ -12,11 +9,11 @@ from rig import CONTROL, PROGRAM, drain, identity, local, network, run
 def show() -> str | None:
     network()
     identity("bob")
-    text = "pay 1000\npay 3000\n" if CONTROL else "pay 1000\npay 30"
+    text = "pay 3000" if CONTROL else "pay 30"
     writer = subprocess.Popen(["sh", "-c", 'printf %s "$0"; kill -KILL $$', text], stdout=subprocess.PIPE)
-    local.spawn(Path("send.log"), PROGRAM, "send", "bob", "--lines", stdin=writer.stdout).wait()
+    local.spawn(Path("send.log"), PROGRAM, "send", "bob", stdin=writer.stdout).wait()
     read = drain("bob")
-    return None if read == text.splitlines() else f"{text!r} arrives as {read}"
+    return None if read == ["pay 3000"] * CONTROL else f"half a message arrives: {read}"
 
 
 run(show)
