@@ -124,6 +124,34 @@ func TestAJourneyGoesThroughTheLastVoter(t *testing.T) {
 	}
 }
 
+// On a slow disk, the last vote of a round is often the coordinator's own.
+func TestAJourneyGoesThroughTheCoordinatorsOwnVote(t *testing.T) {
+	source, voter := newNode(1), newNode(2)
+	letter := mail.Message{Stream: mail.Stream{Sender: quorum.PublicKey{8: 7}}}
+	attestation := mail.Attestation{Claim: mail.Claim{Stream: letter.Stream, Position: mail.Position{Number: 1}}}
+	item := peer.Item{Update: stream.Update{Box: mail.Outbox, Stream: letter.Stream}, Position: attestation.Position}
+	vote := &peer.Vote{Round: 9}
+
+	source.turn(12*ms, []any{core.Call{Request: call.Send{Messages: []mail.Message{letter}}}}, nil, nil, 0)
+	source.at = 33 * ms
+	source.Working("timer")
+	source.Sending(voter.key, &peer.Propose{Round: 9, Items: []peer.Item{item}}, false)
+	source.turn(33*ms, nil, source, vote, 50*ms)
+	source.turn(84*ms, from(source, vote, 0), voter, &peer.Certified{Attestation: attestation}, 0)
+	voter.turn(95*ms, from(source, &peer.Certified{Attestation: attestation}, 0), source, &peer.Receipt{Attestation: attestation}, 0)
+	source.turn(106*ms, from(voter, &peer.Receipt{Attestation: attestation}, 0), nil, nil, 0,
+		call.Reply{Event: call.Delivered{Attestation: attestation}})
+
+	name, _ := journey.Sample(1).Name(&letter.Stream)
+	log := journey.Log{
+		Steps:    append(source.ring.Take(zero), voter.ring.Take(zero)...),
+		Messages: []journey.Message{{Stream: name, Number: 1, Wait: journey.Ticks(117 * ms)}},
+	}
+	if j := log.Trace()[0]; j.On(journey.Untraced) != 0 || j.On(journey.Disk) != 50*ms || j.In(journey.Admit) != 22*ms {
+		t.Errorf("it spent %v, of which %v on admission", activities(&j), j.In(journey.Admit))
+	}
+}
+
 func TestTheCriticalStepsGiveTheSameJourney(t *testing.T) {
 	log := record()
 	if short := log.Critical(); len(short.Steps) >= len(log.Steps) || !reflect.DeepEqual(short.Trace(), log.Trace()) {

@@ -147,7 +147,7 @@ func (r *Recorder) EndTurn(effects *core.Effects) {
 		}
 	}
 	for _, d := range r.sending {
-		if cause, ok := r.cause(d.subject); ok {
+		if cause, ok := r.cause(d); ok {
 			r.depart(d, cause, effects.Sends)
 		}
 	}
@@ -159,10 +159,14 @@ func (r *Recorder) EndTurn(effects *core.Effects) {
 }
 
 // cause returns the latest arrival that can have caused a departure. One for the same message goes before any other.
-func (r *Recorder) cause(of subject) (cause arrival, found bool) {
+func (r *Recorder) cause(of departure) (cause arrival, found bool) {
+	kinds := causes[of.kind]
+	if of.to == r.self && (of.kind == outboxVote || of.kind == inboxVote) {
+		kinds = causes[of.kind-1] // A coordinator receives no proposal, and votes as it proposes.
+	}
 	for _, a := range r.arrivals[of.stream] {
 		displaces := !found || a.number == of.number || cause.number != of.number
-		if displaces && slices.Contains(causes[of.kind], a.kind) {
+		if displaces && slices.Contains(kinds, a.kind) {
 			cause, found = a, true
 		}
 	}

@@ -130,7 +130,7 @@ func trace(m Message, steps []*Step, walked map[*Step]bool) Journey {
 	for {
 		walked[s] = true
 		phase := phases[s.Kind][0]
-		if s.Kind == parcel && s.Cause != parcel && Activity(s.Why) != Retry {
+		if s.admits() {
 			phase = Admit
 		}
 		j.add(phase, CPUWait, s.Queued)
@@ -162,6 +162,14 @@ func (j *Journey) begin(m Message, before, leg int64) {
 	} else {
 		j.add(Sign, Client, before-leg)
 	}
+}
+
+// admits reports whether a step leaves with the outbox's proposal, so that its wait was for admission.
+func (s *Step) admits() bool {
+	if s.Kind == outboxVote {
+		return s.Cause != outboxProposal
+	}
+	return s.Kind == parcel && s.Cause != parcel && Activity(s.Why) != Retry
 }
 
 func (s *Step) causes(next *Step) bool {
