@@ -14,7 +14,7 @@ FIVE_CORES ?= 0-4
 SEVEN_CORES ?= 0-6
 SUDO = $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release cross emulated quick test clockless clocked alone lint lint-python open-bugs devices interfaces simulated live lab unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes healing gates tipping heal flat fuzz bench speed vectors generate clean
+.PHONY: build release cross emulated quick test processes packages clockless static alone lint lint-python open-bugs devices interfaces simulated live lab unit race lanes typescript slow-tests browser model closing mutants campaign workloads audit record everyday outsider full-disks overload collapse lifetimes healing gates tipping heal flat fuzz bench speed vectors generate clean
 
 build: ## Build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -31,22 +31,27 @@ cross: ## Compile the program, the Go client and the examples for each platform 
 quick: lint ## Run the linters and the fast tests, in under three minutes of CPU
 	go test -short -vet=off ./...
 
-# The stages that use a real clock run one at a time, and mostly wait. The clockless stages run beside
-# them at the lowest priority, since their results do not depend on the time that they take.
-# The stage lab runs last and alone. journal/test-tiers.md has the measurements.
-clockless: STAGES := lint cross lanes simulated
-clocked: STAGES := live open-bugs typescript unit race
+# Four groups of stages run side by side, and the stages of a group in turn. A group's priority follows how much its
+# results depend on a real clock. The stage lab runs last and alone. journal/test-tiers.md has the measurements.
+processes: STAGES := live open-bugs typescript
+packages: STAGES := race unit
+clockless: STAGES := simulated
+static: STAGES := lint lanes cross
 alone: STAGES := lab
+packages: PRIORITY := nice -n 5
+static: PRIORITY := nice -n 19
 # The idle class gives way at once. A node counts only niced work as spare CPU, so both are needed.
 clockless: PRIORITY := nice -n 19 chrt --idle 0
-JOBS ?= 2
+JOBS ?= 4
 STAGE_FLAGS := --no-print-directory --keep-going --output-sync=target
 
-test: clients/typescript/node_modules ## Run the linters and all tests; JOBS=1 runs nothing beside the stages that use a real clock
-	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) clockless clocked; status=$$?; $(MAKE) $(STAGE_FLAGS) alone && exit $$status
+# With -trimpath, all checkouts share Go's build cache.
+test: export GOFLAGS += -trimpath
+test: clients/typescript/node_modules ## Run the linters and all tests; JOBS=1 runs one stage at a time
+	@$(MAKE) $(STAGE_FLAGS) --jobs=$(JOBS) processes packages clockless static; status=$$?; $(MAKE) $(STAGE_FLAGS) alone && exit $$status
 
 # Each stage's output is printed whole when the stage ends, and a failure stops no other stage.
-clockless clocked alone:
+processes packages clockless static alone:
 	@status=0; for stage in $(STAGES); do \
 		began=$$(date +%s); \
 		if $(PRIORITY) $(MAKE) $$stage; then verdict=passed; else verdict=FAILED; status=1; fi; \
@@ -89,22 +94,23 @@ SCRIPTS_AT_ONCE = $(shell [ $(NPROC) -lt 16 ] && echo $(NPROC) || echo 16)
 simulated:
 	go test -timeout 4h $(SIMULATED)
 
+# Go's cache of results does not know of the programs that a test builds and runs, so such stages pass -count=1.
 live: clients/typescript/node_modules
-	go test -timeout 30m $(LIVE_AT_ONCE) $(LIVE)
+	go test -count=1 -timeout 30m $(LIVE_AT_ONCE) $(LIVE)
 
 lab:
-	go test -timeout 30m -p 1 $(LAB)
+	go test -count=1 -timeout 30m -p 1 $(LAB)
 
 unit:
 	@echo go test of all packages but $(SIMULATED) $(LIVE) $(LAB)
-	@all=$$(go list ./...) && go test -timeout 30m $$(echo "$$all" | grep -vxF "$$(go list $(SIMULATED) $(LIVE) $(LAB))")
+	@all=$$(go list ./...) && go test -count=1 -timeout 30m $$(echo "$$all" | grep -vxF "$$(go list $(SIMULATED) $(LIVE) $(LAB))")
 
 # The packages that start goroutines or share state between them. The protocol does neither, and the simulator only in its lanes.
 CONCURRENT := ./client ./quorum $(addprefix ./internal/,$(addprefix daemon/,admin api/... node rawio store transport) protocol/quota checkpoint doctor gateway genesis localnet web lab/dedup lab/process)
 
 # The detector itself can crash under testing/synctest (golang/go#78156). That is no verdict, so such packages run again.
 # CRASHED names them from the log, and fails if anything else went wrong.
-RACE := go test -race -timeout 1h
+RACE := go test -count=1 -race -timeout 1h
 CRASHED := awk '/ThreadSanitizer: CHECK failed/ { crashed = 1 } /--- FAIL|DATA RACE|^panic|^fatal error/ { other = 1 } \
 	/^FAIL\t/ { if (crashed) { print $$2; found = 1 } else other = 1; crashed = 0 } END { exit other || !found }'
 
