@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// copiesDir has, by salt, the content of each letter of several parts that has not ended.
+	// copiesDir has the content of each letter of several parts that has not ended.
 	copiesDir = "sending"
 	// unfinishedCopy ends the name of a copy that is being written. So a backup has a copy whole, or not at all.
 	unfinishedCopy = ".new"
@@ -35,18 +36,38 @@ func (copyLost) Error() string { return "the client's directory no longer has th
 // Unwrap makes it a conflict too, which applications already take as "may have arrived".
 func (copyLost) Unwrap() error { return mail.ErrConflict }
 
-// fileCopy is the client's own copy of a letter's content.
+// fileCopy is the client's own copy of a content, which letters to several recipients may share.
 type fileCopy struct {
+	name    uint64
 	path    string        // is empty if the client has no directory
 	content io.ReaderAt   // nil if the copy is lost
 	sums    []quorum.Hash // of the parts, if there are several
+
+	users  atomic.Int32 // its maker, and each transfer
+	needed atomic.Bool  // by a letter that outlasts the client
 }
 
-func copyPath(dir string, salt uint64) string {
-	if dir == "" {
-		return ""
+// newCopy returns a copy that has no content yet. The caller is its first user.
+func newCopy(dir string, name uint64) *fileCopy {
+	f := &fileCopy{name: name}
+	if dir != "" {
+		f.path = filepath.Join(dir, copiesDir, fmt.Sprintf("%016x", name))
 	}
-	return filepath.Join(dir, copiesDir, fmt.Sprintf("%016x", salt))
+	f.users.Add(1)
+	return f
+}
+
+// release ends one use. The last use closes the copy, and removes it unless a letter still needs it.
+func (f *fileCopy) release(needed bool) {
+	if needed {
+		f.needed.Store(true)
+	}
+	switch last := f.users.Add(-1) == 0; {
+	case last && f.needed.Load():
+		f.close()
+	case last:
+		f.remove()
+	}
 }
 
 // write reads the content: into memory if it has one part, and else into a file. It stops beyond mail.MaxFile.
@@ -130,6 +151,24 @@ func (p *post) sumLate() error {
 	return p.c.store.sync()
 }
 
+// restoreCopy gives a restored file its copy. The first file that uses a copy opens and checks it, and adds it to those
+// that are known, by path.
+func (p *post) restoreCopy(known map[string]*fileCopy) error {
+	kept := newCopy(p.c.config.Dir, p.copy.name)
+	if shared := known[kept.path]; shared != nil {
+		p.copy = shared
+		return nil
+	}
+	kept.sums, p.copy, known[kept.path] = p.copy.sums, kept, kept
+	if err := errors.Join(kept.open(), p.sumLate()); err != nil || p.c.config.Hold {
+		return err
+	}
+	if err := kept.check(p.opening.Envelope); !errors.Is(err, ErrCopyLost) {
+		return err
+	}
+	return nil
+}
+
 // open finds the copy that an earlier client has written, unless that is lost.
 func (f *fileCopy) open() error {
 	file, err := os.Open(f.path)
@@ -185,11 +224,11 @@ func (f *fileCopy) remove() {
 }
 
 // sweepCopies removes a directory's copies but for those at some paths.
-func sweepCopies(dir string, needed map[string]bool) {
+func sweepCopies(dir string, needed map[string]*fileCopy) {
 	dir = filepath.Join(dir, copiesDir)
 	copies, _ := os.ReadDir(dir) // with no directory there are none
 	for _, entry := range copies {
-		if path := filepath.Join(dir, entry.Name()); !needed[path] {
+		if path := filepath.Join(dir, entry.Name()); needed[path] == nil {
 			_ = os.Remove(path) // which only saves room
 		}
 	}
@@ -209,7 +248,7 @@ func (s *Sending) Mend(content io.Reader) error {
 	if s.Intact() == nil {
 		return nil
 	}
-	kept := &s.post.copy
+	kept := s.post.copy
 	mended := fileCopy{path: kept.path}
 	kept.close() // Windows replaces no file that is open. Nothing reads the copy of a file that is held.
 	if _, err := mended.write(content); err != nil {

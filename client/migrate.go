@@ -27,6 +27,8 @@ var migrations = []migration{
 	func(*boltfile.Bucket, string) error { return nil },
 	// Format 7 adds grants and unlocks, and a saved message's secret. One without that is left to its recipient to unlock.
 	func(*boltfile.Bucket, string) error { return nil },
+	// Format 8 lets files share a copy, and a stream wait behind a file. An earlier client would mix up their parts.
+	func(*boltfile.Bucket, string) error { return nil },
 }
 
 // sumCopies makes format 4, in which a file's record has the hashes of its parts, once its copy has been whole.
@@ -40,7 +42,7 @@ func sumCopies(bucket *boltfile.Bucket, dir string) error {
 		if err := wire.Decode(value, wire.Func(p.codeLetter)); err != nil {
 			return err
 		}
-		p.copy.path = copyPath(dir, p.opening.Salt)
+		p.copy = newCopy(dir, p.opening.Salt)
 		defer p.copy.close()
 		if err := errors.Join(p.copy.open(), p.copy.sumIfWhole(p.opening.Envelope)); err != nil {
 			return err

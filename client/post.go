@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/internal/steadyfile"
@@ -37,20 +38,43 @@ func (c *Client) QueuePost(ctx context.Context, to Identity, e mail.Envelope, co
 func (sd *sender) queuePost(
 	ctx context.Context, at seat, to Identity, e mail.Envelope, content io.Reader,
 ) (*Sending, error) {
-	c := sd.c
+	kept, err := sd.copyContent(at.copyName(), &e, content)
+	if err != nil {
+		return nil, err
+	}
+	defer kept.release(false)
+	return sd.queueCopy(ctx, at, to, e, kept)
+}
+
+// copyContent sets the envelope's Size. The caller releases the copy.
+func (sd *sender) copyContent(name uint64, e *mail.Envelope, content io.Reader) (kept *fileCopy, err error) {
 	if err := e.Check(); err != nil {
 		return nil, err
 	}
-	p := &post{c: c, to: to, opening: Opening{Salt: at.salt, Envelope: &e}}
-	p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
+	kept = newCopy(sd.c.config.Dir, name)
+	if e.Size, err = kept.write(steadyfile.Reader(content)); err == nil {
+		err = e.Check()
+	}
+	if err != nil {
+		kept.release(false)
+		return nil, err
+	}
+	return kept, nil
+}
+
+// queueCopy queues a letter's first part.
+func (sd *sender) queueCopy(ctx context.Context, at seat, to Identity, e mail.Envelope, kept *fileCopy) (*Sending, error) {
+	c := sd.c
+	p := &post{c: c, to: to, opening: Opening{Salt: at.salt, Envelope: &e}, copy: kept}
 	if !c.config.Raw || e.Origin != (mail.Origin{}) { // a copy of a job is as secret as the job
 		p.opening.Seed = new(postSeed(c.config.Network, c.config.Secret, to.Address(), p.opening.Salt))
 	}
-	sending, err := p.start(ctx, at, steadyfile.Reader(content))
+	d, err := p.draft(0)
 	if err != nil {
-		p.copy.remove()
+		return nil, err
 	}
-	return sending, err
+	d.seat = at
+	return sd.queue(ctx, to, d)
 }
 
 // post is a letter with an envelope, on its way. Once its first part is queued, the driver's lock guards it.
@@ -61,14 +85,22 @@ type post struct {
 	stream  mail.Stream // of its first part
 	first   uint64      // the Sending.Number of that part
 
-	copy    fileCopy
+	copy    *fileCopy
 	sending *Sending // that the application holds, and that stands in the queue for the last part
 	transfer
 }
 
 func (p *post) code(c *wire.Coder) {
 	p.codeLetter(c)
+	if c.Reading() {
+		p.copy = new(fileCopy)
+	}
 	wire.List(c, &p.copy.sums, maxFileParts)
+	if c.Reading() && c.Remaining() == 0 { // before format 8
+		p.copy.name = p.opening.Salt
+	} else {
+		c.Uint(&p.copy.name)
+	}
 }
 
 func (p *post) codeLetter(c *wire.Coder) {
@@ -90,24 +122,6 @@ func (p *post) save(value []byte) {
 		key := binary.BigEndian.AppendUint64([]byte{tablePost}, p.opening.Salt)
 		p.c.store.attach(clientcore.Record{Key: key, Value: value})
 	}
-}
-
-// start queues the first part.
-func (p *post) start(ctx context.Context, at seat, content io.Reader) (*Sending, error) {
-	size, err := p.copy.write(content)
-	if err != nil {
-		return nil, err
-	}
-	p.opening.Envelope.Size = size
-	if err := p.opening.Envelope.Check(); err != nil {
-		return nil, err
-	}
-	d, err := p.draft(0)
-	if err != nil {
-		return nil, err
-	}
-	d.seat = at
-	return p.c.sender.queue(ctx, p.to, d)
 }
 
 // draft returns a part, ready to be signed. Its bytes depend only on the post's record, its content and its place.
@@ -198,9 +212,14 @@ func (p *post) end(o *outgoing, err error) {
 }
 
 // restorePosts gives the restored messages their envelopes, and goes on with the files.
-func (sd *sender) restorePosts(saved []clientcore.Record) error {
+func (sd *sender) restorePosts(saved []clientcore.Record) (err error) {
 	c := sd.c
-	posts, needed := map[uint64]*post{}, map[string]bool{}
+	posts, copies := map[uint64]*post{}, map[string]*fileCopy{}
+	defer func() {
+		for _, kept := range copies {
+			kept.release(err != nil)
+		}
+	}()
 	for _, r := range saved {
 		if r.Key[0] != tablePost {
 			continue
@@ -209,29 +228,33 @@ func (sd *sender) restorePosts(saved []clientcore.Record) error {
 		if err := wire.Decode(r.Value, wire.Func(p.code)); err != nil {
 			return err
 		}
-		p.copy.path = copyPath(c.config.Dir, p.opening.Salt)
-		posts[p.opening.Salt], needed[p.copy.path] = p, true
-		if p.parts() == 1 {
+		if posts[p.opening.Salt] = p; p.parts() == 1 {
 			continue
 		}
-		if err := p.resumeTransfer(sd.streams[p.to.Address()]); err != nil {
+		if err := p.restoreCopy(copies); err != nil {
+			return err
+		}
+		if err := p.resumeTransfer(); err != nil {
 			return err
 		}
 	}
 	for _, latest := range sd.streams {
 		for _, o := range latest.all() {
 			o.adoptParts(posts)
+			if o.file == nil && o.stream.AwaitsParts() {
+				c.driver.machine.Step(time.Now(), clientcore.EndFile{Stream: o.stream})
+			}
 		}
 	}
 	if c.config.Dir != "" {
-		sweepCopies(c.config.Dir, needed)
+		sweepCopies(c.config.Dir, copies)
 	}
 	return nil
 }
 
 func (o *outgoing) adoptParts(posts map[uint64]*post) {
 	for i, part := range o.queue {
-		if p := posts[part.Message.Salt]; p != nil {
+		if p := posts[part.Message.Salt]; p != nil && part.Number >= p.first { // format 7 could save one place twice
 			if p.sending == nil {
 				p.begin(o)
 			}

@@ -43,28 +43,22 @@ func (s *Sending) Progress() (delivered, size int64) {
 func (p *post) startTransfer(o *outgoing) {
 	o.file, p.released = p, !p.c.config.Hold
 	p.bursts = o.stream.Reserve(p.first, p.last())
+	p.copy.users.Add(1)
 	p.c.sender.transfers.Go(func() {
-		if p.feed(o) && p.c.sync() == nil {
-			p.copy.remove()
-		} else {
-			p.copy.close()
-		}
+		gone := p.feed(o) && p.c.sync() == nil
+		p.copy.release(!gone)
 	})
 }
 
-func (p *post) resumeTransfer(o *outgoing) error {
+func (p *post) resumeTransfer() error {
+	var o *outgoing
+	for _, other := range p.c.sender.streams[p.to.Address()].all() {
+		if other.stream.Base() < p.first {
+			o = other
+		}
+	}
 	if o == nil {
 		return fmt.Errorf("%w: a file is being sent, and has no stream", ErrDamaged)
-	}
-	if err := errors.Join(p.copy.open(), p.sumLate()); err != nil {
-		p.copy.close()
-		return err
-	}
-	if !p.c.config.Hold {
-		if err := p.copy.check(p.opening.Envelope); err != nil && !errors.Is(err, ErrCopyLost) {
-			p.copy.close()
-			return err
-		}
 	}
 	p.delivered = p.queued(o) - len(o.queue)
 	p.delivered = max(p.delivered, 0) // earlier messages may be in the queue too
@@ -125,6 +119,7 @@ func (p *post) queueBurst(o *outgoing, from, to int) {
 		}
 		p.end(o, err)
 		o.finish([]*Sending{p.sending})
+		c.driver.turn(clientcore.EndFile{Stream: o.stream})
 		c.store.add(nil)
 	}
 }

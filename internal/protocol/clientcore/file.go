@@ -27,6 +27,36 @@ func (s *Stream) Reserve(first, last uint64) *Bursts {
 // midFile reports whether some of a file's parts are yet to be submitted.
 func (s *Stream) midFile() bool { return s.Count() < s.file.last }
 
+// AwaitsParts reports whether the stream can go on, and some of a file's parts are yet to be submitted to it.
+func (s *Stream) AwaitsParts() bool { return s.midFile() && !s.abandoned }
+
+// OpenBehindFile is OpenStream while last has a file. The new stream leaves the file its numbers, and waits for its end.
+func (m *Machine) OpenBehindFile(id *Identity, name mail.Stream, last *Stream) *Stream {
+	s := m.OpenStream(id, name, last)
+	s.base = max(s.base, last.file.last)
+	return s
+}
+
+// holdsUp reports whether a later stream must wait for this one.
+func (s *Stream) holdsUp(later *Stream) bool {
+	return len(s.queue) > 0 || s.AwaitsParts() && s.Count() < later.base
+}
+
+// restoreFileGap has a stream await the parts for which the next has left numbers, until a Reserve or an EndFile.
+func (s *Stream) restoreFileGap(next *Stream) {
+	if s != nil && s.Count() < next.base {
+		s.file = span{next.base, next.base}
+	}
+}
+
+// EndFile says that no more parts of a stream's file will be submitted.
+type EndFile struct{ Stream *Stream }
+
+func (in EndFile) apply(*Machine) {
+	in.Stream.file = span{}
+	in.Stream.giveWay()
+}
+
 // passable counts the first messages that a receipt for a number would pass. A part that can move needs its recount.
 func (s *Stream) passable(number uint64) (count int) {
 	for _, q := range s.queue {
