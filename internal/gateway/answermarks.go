@@ -36,14 +36,14 @@ func (k *keeper) noteAnswer(a keylog.Answer) {
 	}
 }
 
-// awaitMark comes before a letter's acknowledgement. A log that is full or out of reach holds no mail up, and gets the
-// mark later.
+// awaitMark comes before a letter's acknowledgement. A log that is out of reach, or has no room even for marks, holds no
+// mail up, and gets the mark later.
 func (k *keeper) awaitMark(letter *client.Letter, scope string) {
 	a, isAnswer := answerIn(letter, scope)
 	if !isAnswer {
 		return
 	}
 	if settled := k.chores.settling(a); settled != nil {
-		k.waitBriefly(k.keeping, func() { _ = k.awaitKeys(k.keeping, settled) }) // it fails only as the gateway ends
+		k.waitBriefly(k.keeping, func() error { return k.awaitKeys(k.keeping, settled) })
 	}
 }

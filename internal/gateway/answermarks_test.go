@@ -131,7 +131,7 @@ func TestTheAnswersOfAJournalAreMarked(t *testing.T) {
 	g.hear(keylog.Contents{Entries: []keylog.Entry{e}})
 	check(t, g.journal.adopt(&e))
 	check(t, g.journal.keepAnswer(e.Receipt.ID, bob, keylog.ReplyKind, []byte("{}")))
-	_, err := g.keys.reconciler.sift(map[string]bool{"a": true})
+	_, err := g.keys.reconciler.sift([]keylog.Entry{e})
 	check(t, err)
 	if due := g.keys.chores.take().answers; len(due) != 1 || !due[keylog.Answer{
 		Pair: e.Pair(), ID: e.Receipt.ID, Kind: keylog.ReplyKind,

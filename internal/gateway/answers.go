@@ -34,12 +34,15 @@ func (j *journal) confirmation(r *record) (f *mail.Confirmation, err error) {
 }
 
 // deliveredRecord returns the record of the key in a request's path, if its message has been delivered.
-func (g *Gateway) deliveredRecord(ctx context.Context, r *http.Request) (*record, error) {
-	kept, err := g.recordIn(ctx, r)
+func (g *Gateway) deliveredRecord(patience context.Context, w http.ResponseWriter, r *http.Request) (*record, error) {
+	looking, done := g.whileLogReadable(r.Context(), patience)
+	defer done()
+	kept, err := g.recordIn(looking, r)
 	if err != nil {
 		return nil, err
 	}
-	if !g.keys.logged(kept) {
+	sayUnchecked(w, kept.unchecked)
+	if !g.keys.everLogged(kept) {
 		kept.State = pending
 	}
 	if kept.State != delivered {
@@ -59,9 +62,7 @@ func (g *Gateway) aboutAnswer(
 			return err
 		}
 		defer cancel()
-		looking, done := g.whileLogReadable(r.Context(), ctx)
-		kept, err := g.deliveredRecord(looking, r)
-		done()
+		kept, err := g.deliveredRecord(ctx, w, r)
 		if err != nil {
 			return err
 		}
@@ -81,7 +82,8 @@ func (g *Gateway) aboutAnswer(
 		if !errors.Is(err, client.ErrNoAnswer) {
 			return err
 		}
-		if g.keys.learnOfCopies(r.Context(), kept.Key); g.keys.keyLog.keys.HasMark(mark) {
+		sayUnchecked(w, g.keys.learnOfCopies(r.Context(), kept.Key))
+		if g.keys.keyLog.keys.HasMark(mark) {
 			const text = "the %v has come and has left the mailbox, and only another copy of the gateway's state has it"
 			return problem{fmt.Errorf(text, kind), http.StatusGone}
 		}

@@ -143,7 +143,10 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var group sync.WaitGroup
-	attempts := g.sender.prepareAll(r.Context(), records)
+	looking, done := g.whileLogReadable(r.Context(), patience)
+	defer done()
+	g.keys.freshen(looking, patience)
+	attempts := g.sender.prepareAll(looking, records)
 	places := map[client.Identity][]int{}
 	for i, a := range attempts {
 		if a.err != nil && !a.isNew() && !errors.Is(a.err, errSpent) {
@@ -167,7 +170,7 @@ func (g *Gateway) serveBatch(w http.ResponseWriter, r *http.Request) error {
 				if err != nil {
 					attempts[i].err = err
 				}
-				group.Go(func() { results[i] = g.resultOf(r.Context(), patience, &attempts[i]) })
+				group.Go(func() { results[i] = g.resultOf(looking, patience, &attempts[i]) })
 			}
 		})
 	}

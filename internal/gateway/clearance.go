@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
@@ -12,6 +13,11 @@ import (
 // The client saves each message and holds it, and the gateway lets it go once the log has granted it its key. So
 // whatever has left is in the log, however old the disk or the memory that the gateway goes on from. Receipts and
 // deletions follow, so that such a copy can also say what became of a key.
+
+const (
+	// A post that is not to wait has the log read if that was last done staleAfter ago. It gives the reading freshenTime.
+	staleAfter, freshenTime = 5 * time.Second, 2 * time.Second
+)
 
 // keyView is what one identity's journal and its log say of its keys together.
 type keyView struct {
@@ -32,33 +38,13 @@ func newKeyView(config *Config, j *journal) *keyView {
 		v.signer = mail.Stream{Sender: own.Secret.Public(), Grant: own.Grant}
 	}
 	if config.sharesLog() {
-		v.keeper, v.scope = config.host.keys.keeper, scopeOf(client.IdentityOf(config.Client.Secret))
+		v.keeper, v.scope = config.host.keys.keeper, j.span.scope
 	} else {
 		v.keeper = newKeeper(config.Client.Log)
 	}
 	v.reread = v.awaitReading
-	v.reconciler = &reconciler{keeper: v.keeper, scope: v.scope, journal: j, wake: make(chan struct{}, 1)}
+	v.reconciler = newReconciler(v.keeper, v.scope, j)
 	return v
-}
-
-// ahead adds to some chores what only the journal knows of the identity's entries in the log, as after a kill.
-func (v *keyView) ahead(entries []keylog.Entry, c *chores) error {
-	var keys, receipted []string
-	for _, e := range entries {
-		_, key := keylog.SplitScope(e.Key)
-		keys = append(keys, key)
-		if e.Receipt != nil {
-			receipted = append(receipted, key)
-		} else if r, err := v.journal.get(key); err == nil && r.State == delivered {
-			receipted, c.receipts = append(receipted, key), append(c.receipts, v.entry(r))
-		}
-	}
-	v.reconciler.add(receipted...)
-	deleted, err := v.journal.spentAmong(keys)
-	for _, key := range deleted {
-		c.deletions = append(c.deletions, v.scope+key)
-	}
-	return v.journal.mustSave(err)
 }
 
 // entry returns what the log is to say of a record.
@@ -85,11 +71,17 @@ func expired(cause error) context.Context {
 }
 
 // logged reports whether a record may be told. A delivery may not before the log has it, or a copy could deny it.
-// Until the log has been read, the journal's word for that is enough.
+// Until the log has been read, the journal's word for that is enough. The keys of an earlier log stay out of this one.
 func (v *keyView) logged(r *record) bool {
 	_, stage := v.inLog(r.Key)
+	if stage == keylog.Free && v.journal.span.follows(r) {
+		return true
+	}
 	return r.State != delivered || stage >= keylog.Arrived || r.Logged && !v.keyLog.wasRead.Load()
 }
+
+// everLogged is like logged, but is content with a receipt that the log has had, and is yet to get back.
+func (v *keyView) everLogged(r *record) bool { return r.Logged || v.logged(r) }
 
 // awaitLogged waits until a record may be told.
 func (v *keyView) awaitLogged(ctx context.Context, r *record) error {
@@ -101,7 +93,7 @@ func (v *keyView) awaitLogged(ctx context.Context, r *record) error {
 		if v.logged(r) {
 			return nil
 		}
-		if !noted { // the log may be a new one
+		if !noted { // a rollback may have taken it
 			v.chores.add(func(c *chores) { c.receipts = append(c.receipts, v.entry(r)) })
 			v.reconciler.add(r.Key)
 		}
@@ -129,6 +121,7 @@ func (v *keyView) current(key string) (*record, error) {
 		}
 	case err == nil && r.State == unknown && stage == keylog.Arrived:
 		r.adopt(&e)
+		v.reconciler.add(key)
 	}
 	return r, err
 }
@@ -138,17 +131,38 @@ func isUnused(r *record, err error) bool {
 	return errors.Is(err, errNoSuchKey) || err == nil && r.State == refused
 }
 
+// readBriefly reports whether a reading of the log has been made within briefWait.
+func (v *keyView) readBriefly(ctx context.Context) bool {
+	return v.waitBriefly(ctx, func() error { return v.reread(v.open) })
+}
+
+// freshen comes before posts. A caller who waits hears the log's verdict. For one who does not, a gateway that has
+// been idle reads what other copies have done meanwhile.
+func (v *keyView) freshen(ctx, patience context.Context) {
+	if last := v.keyLog.readAt.Load(); patience.Err() == nil || last == nil || time.Since(*last) < staleAfter {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, freshenTime)
+	defer cancel()
+	v.readBriefly(ctx)
+}
+
+// isUngranted reports whether a pending record's key may yet turn out to have another message, or to be spent.
+func (v *keyView) isUngranted(r *record) bool {
+	e, stage := v.inLog(r.Key)
+	return stage == keylog.Free || stage == keylog.Spent || !r.isMessage(e.To, e.Digest)
+}
+
 // learnOfCopies waits briefly for a reading of the log if a key is delivered, since another copy may have deleted it.
-func (v *keyView) learnOfCopies(ctx context.Context, key string) {
+// It reports whether it has waited in vain.
+func (v *keyView) learnOfCopies(ctx context.Context, key string) (unchecked bool) {
 	_, stage := v.inLog(key)
 	delivered := stage == keylog.Arrived
 	if !delivered && !v.keyLog.wasRead.Load() {
 		r, err := v.journal.get(key)
 		delivered = err == nil && r.Logged
 	}
-	if delivered {
-		v.waitBriefly(ctx, func() { _ = v.reread(v.open) }) // it fails only as the gateway ends
-	}
+	return delivered && !v.readBriefly(ctx)
 }
 
 // lookUp is like current. If another copy may have made that untrue, it first waits for a reading of the log.

@@ -62,6 +62,13 @@ func restorePlus(mediaType string) string {
 	return subtype.ReplaceAllStringFunc(mediaType, func(s string) string { return strings.ReplaceAll(s, " ", "+") })
 }
 
+// spaced is a message as the release 252d2197 read it: with a space for each plus that was not encoded in its type.
+// The journal or the log may have its key with that digest.
+type spaced struct {
+	Type   string
+	Digest quorum.Hash
+}
+
 // bodies is the directory that has the contents of the pending records, if they are too large for the journal.
 type bodies string
 
@@ -69,12 +76,12 @@ func (s *sender) bodies() bodies { return bodies(filepath.Join(s.config.Client.D
 
 func (b bodies) path(name string) string { return filepath.Join(string(b), name) }
 
-// newDigest returns a hash that lacks only the record's content. It has the envelope as the caller gave it, so that a
+// newDigest returns a hash that lacks only a record's content. It has the envelope as the caller gave it, so that a
 // repeat has the same digest.
-func (r *record) newDigest() hash.Hash {
+func newDigest(e *mail.Envelope) hash.Hash {
 	digest := sha256.New()
-	if r.Envelope != nil {
-		given := *r.Envelope
+	if e != nil {
+		given := *e
 		given.Sent, given.Size = time.Time{}, 0
 		digest.Write(wire.Encode(&given))
 	}
@@ -91,7 +98,7 @@ func (b bodies) open(r *record) (*os.File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	digest := r.newDigest()
+	digest := newDigest(r.Envelope)
 	_, err = io.Copy(digest, io.NewSectionReader(body, 0, mail.MaxFile+1))
 	if err == nil && quorum.Hash(digest.Sum(nil)) != r.Digest {
 		err = errBodyLost
@@ -104,8 +111,15 @@ func (b bodies) open(r *record) (*os.File, error) {
 
 // fill gives a record its content and its digest, and returns the content's size.
 func (b bodies) fill(r *record, content io.Reader) (size int64, err error) {
-	digest := r.newDigest()
+	digest := newDigest(r.Envelope)
 	content = io.TeeReader(content, digest)
+	if r.Spaced != nil {
+		e := *r.Envelope
+		e.Type = r.Spaced.Type
+		second := newDigest(&e)
+		content = io.TeeReader(content, second)
+		defer func() { r.Spaced.Digest = quorum.Hash(second.Sum(nil)) }()
+	}
 	r.Content, err = io.ReadAll(io.LimitReader(content, mail.MaxPayload))
 	size = int64(len(r.Content))
 	if err == nil && size == mail.MaxPayload {

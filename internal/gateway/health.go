@@ -3,16 +3,20 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
 const (
 	// A check of readiness pings every member of the section, so its answer stands for readyFor.
 	readyFor  = time.Second
 	readyTime = 5 * time.Second
+	liveTime  = 5 * time.Second
 )
 
 // probes are the calls that need no token, since a load balancer has none.
@@ -25,7 +29,21 @@ type readiness struct {
 	err     error
 }
 
-func serveLive(w http.ResponseWriter, _ *http.Request) error {
+var errStandstill = problem{errors.New("the gateway's work stands still; restart it"), http.StatusServiceUnavailable}
+
+// serveLive takes the locks that all sending needs. Nobody holds those while waiting for the disk or the network.
+func (g *Gateway) serveLive(w http.ResponseWriter, _ *http.Request) error {
+	probe := g.liveness.DoChan("", func() (any, error) {
+		g.keys.chores.settling(keylog.Answer{})
+		g.keys.inLog("")
+		g.client.Sent(g.Identity())
+		return struct{}{}, nil
+	})
+	select {
+	case <-probe:
+	case <-time.After(liveTime):
+		return errStandstill
+	}
 	reply(w, http.StatusOK, map[string]bool{"live": true})
 	return nil
 }
@@ -90,6 +108,8 @@ func (g *Gateway) countSection() error {
 	return nil
 }
 
+var errNoLookUp = errors.New("the key cannot be looked up")
+
 // whileLogReadable returns a context for a look-up. Once patience has ended, the context ends with a 503 if the key log
 // cannot be read. A reading that is only slow is waited for.
 func (g *Gateway) whileLogReadable(ctx, patience context.Context) (context.Context, context.CancelFunc) {
@@ -97,7 +117,7 @@ func (g *Gateway) whileLogReadable(ctx, patience context.Context) (context.Conte
 	stop := context.AfterFunc(patience, func() {
 		for pause(ctx, readyTime) == nil {
 			if err := g.checkLogReadable(); err != nil {
-				cancel(problem{fmt.Errorf("the key cannot be looked up: %w", err), http.StatusServiceUnavailable})
+				cancel(problem{fmt.Errorf("%w: %w", errNoLookUp, err), http.StatusServiceUnavailable})
 			}
 		}
 	})

@@ -56,13 +56,15 @@ type chores struct {
 	held      []held     // in order for each recipient
 	receipts  []keylog.Entry
 	deletions []string
+	spent     []keylog.Block // deletions whose keys are no longer known
 	answers   map[keylog.Answer]bool
 	asked     bool          // somebody waits for a reading
 	read      chan struct{} // is closed once one has been made
 	done      chan struct{} // is closed once they are settled
 }
 
-// choreList gathers chores for a keeper.
+// choreList gathers chores for a keeper. The client adds some under its own lock, so whoever holds mu must call
+// nothing of the client's.
 type choreList struct {
 	mu    sync.Mutex
 	taken *chores // the last, as far as settling needs them
@@ -70,6 +72,7 @@ type choreList struct {
 	wake  chan struct{}
 	// unoffered has the keys, with their scopes, whose messages can be withdrawn: see withdrawal.go.
 	unoffered map[string]bool
+	parked    map[string]int // counts the withdrawals that are under way, by the same keys
 }
 
 func newChores() *chores {
@@ -77,7 +80,10 @@ func newChores() *chores {
 }
 
 func newChoreList() *choreList {
-	return &choreList{taken: newChores(), next: newChores(), wake: make(chan struct{}, 1), unoffered: map[string]bool{}}
+	return &choreList{
+		taken: newChores(), next: newChores(), wake: make(chan struct{}, 1),
+		unoffered: map[string]bool{}, parked: map[string]int{},
+	}
 }
 
 // add changes the next chores, and returns a channel that is closed once they are settled.
@@ -93,10 +99,8 @@ func (l *choreList) take() *chores {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	taken := l.next
-	for _, h := range taken.held {
-		delete(l.unoffered, h.owner.keys.scope+h.record.Key)
-	}
 	l.taken, l.next = &chores{answers: taken.answers, done: taken.done}, newChores()
+	taken.held, l.next.held = l.offer(taken.held)
 	return taken
 }
 
@@ -210,6 +214,7 @@ func (k *keeper) settleChores(c *chores) (waiting []held, err error) {
 	for _, key := range c.deletions {
 		k.keyLog.Deletions[key] = true
 	}
+	k.keyLog.Spend(c.spent)
 	if err := k.keyLog.markAnswers(k.keeping, slices.Collect(maps.Keys(c.answers))); err != nil {
 		return nil, err
 	}
@@ -248,29 +253,29 @@ func (k *keeper) awaitKeys(ctx context.Context, step <-chan struct{}) error {
 	}
 }
 
-// waitBriefly runs a wait for the log, and returns after briefWait at most. Once such a wait is overdue, no other
-// begins until it has ended.
-func (k *keeper) waitBriefly(ctx context.Context, wait func()) {
+// waitBriefly runs a wait for the log, and reports whether that has succeeded within briefWait. Once such a wait is
+// overdue, no other begins until it has ended.
+func (k *keeper) waitBriefly(ctx context.Context, wait func() error) (succeeded bool) {
 	if k.overdue.Load() > 0 {
-		return
+		return false
 	}
-	over := make(chan struct{})
+	over := make(chan bool, 1)
 	go func() {
 		late := time.AfterFunc(briefWait, func() {
 			k.overdue.Add(1)
-			close(over)
+			over <- false
 		})
-		wait()
-		if late.Stop() {
-			close(over)
+		if err := wait(); late.Stop() {
+			over <- err == nil
 		} else {
 			k.overdue.Add(-1)
 		}
 	}()
 	select {
-	case <-over:
+	case succeeded = <-over:
 	case <-ctx.Done():
 	}
+	return succeeded
 }
 
 // awaitReading waits until the log has been read.

@@ -61,7 +61,7 @@ func (l *keyLog) settle(ctx context.Context, offers []keylog.Offer, asked bool) 
 			return l.Judge(offers), err
 		}
 	}
-	for facts := l.Facts(l.isFull()); !facts.IsEmpty(); facts = l.Facts(l.isFull()) {
+	for facts := l.dueFacts(); !facts.IsEmpty(); facts = l.dueFacts() {
 		if err := l.writeAs(ctx, keylog.Termless, facts); errors.Is(err, errLogFull) {
 			break
 		} else if err != nil && !errors.Is(err, errNotWritten) {
@@ -72,6 +72,15 @@ func (l *keyLog) settle(ctx context.Context, offers []keylog.Offer, asked bool) 
 		return make([]keylog.Verdict, len(offers)), nil
 	}
 	return l.grantByReading(ctx, offers)
+}
+
+// dueFacts returns those that there is room for. A full log still takes marks, until only the room for deletions is left.
+func (l *keyLog) dueFacts() keylog.Contents {
+	facts := l.Facts(l.isFull())
+	if writer, err := l.freeWriter(); err == nil && writer < markWriters {
+		facts.Marks = l.DueMarks()
+	}
+	return facts
 }
 
 // grantByReading grants the offers whose claims are decided already, and writes nothing.

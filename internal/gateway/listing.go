@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -73,12 +74,7 @@ func (v *keyView) serveList(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var records []*sent.Record
-	var next uint64
-	err = v.journal.view(func(b books) error {
-		records, next = b.List(q)
-		return nil
-	})
+	records, next, err := v.list(q)
 	if err != nil {
 		return err
 	}
@@ -102,11 +98,45 @@ func (v *keyView) serveList(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// list returns a page of records. A delivery counts as pending until the log has it, so a query for those has it too.
+func (v *keyView) list(q sent.Query) (records []*sent.Record, next uint64, err error) {
+	unlogged := slices.Contains(q.States, pending) && !slices.Contains(q.States, delivered)
+	if unlogged {
+		if err := v.reconciler.recall(); err != nil {
+			return nil, 0, err
+		}
+	}
+	err = v.journal.view(func(b books) error {
+		if records, next = b.List(q); !unlogged {
+			return nil
+		}
+		for _, key := range v.reconciler.followed() { // a key is followed before its delivery is saved
+			if kept := b.WithKey(key); kept != nil && kept.State == delivered && selects(&q, kept) {
+				records = append(records, kept)
+			}
+		}
+		return nil
+	})
+	slices.SortFunc(records, func(a, b *sent.Record) int { return cmp.Compare(b.Serial, a.Serial) })
+	records = slices.CompactFunc(records, func(a, b *sent.Record) bool { return a.Serial == b.Serial })
+	if len(records) > q.Limit {
+		records, next = records[:q.Limit], records[q.Limit-1].Serial
+	}
+	return records, next, err
+}
+
+// selects reports whether a query has a record, if it has that one's state.
+func selects(q *sent.Query, r *sent.Record) bool {
+	inTime := !r.Time().Before(q.Since) && (q.Until.IsZero() || r.Time().Before(q.Until))
+	inPage := q.Before == 0 || r.Serial < q.Before
+	return inTime && inPage && (q.To == nil || *q.To == r.Address)
+}
+
 // mayList makes a record say what a GET of its key would, as far as the log is known. It is false for a spent key.
 func (v *keyView) mayList(r *record) bool {
 	e, stage := v.inLog(r.Key)
 	switch {
-	case r.State == delivered && !r.Logged && stage < keylog.Arrived:
+	case !v.everLogged(r):
 		r.State, r.Receipt = pending, nil
 	case r.State == refused && stage == keylog.Claimed, r.State != pending && r.Receipt == nil && stage == keylog.Arrived:
 		r.adopt(&e)
@@ -119,7 +149,7 @@ func (v *keyView) mayList(r *record) bool {
 
 func listedOf(r *record) listed {
 	kept := r.kept
-	l := listed{message: message{r.Key, r.To, r.State.String(), r.Reason, r.Receipt}, Time: kept.Time(), Envelope: kept.Envelope}
+	l := listed{message: messageOf(r), Time: kept.Time(), Envelope: kept.Envelope}
 	if r.State != pending {
 		l.Ended, l.Stamped = kept.Ended, kept.IsStamped()
 	}

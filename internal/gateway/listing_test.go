@@ -91,6 +91,7 @@ func TestADeletionErasesAllOfARecord(t *testing.T) {
 func TestOnlyAMessageThatNoCopyCanHaveSeenIsWithdrawn(t *testing.T) {
 	config := offline(t)
 	g := open(t, config)
+	g.keys.keyLog.wasRead.Store(true)
 	post := func(keys ...string) {
 		for _, key := range keys {
 			check(t, g.sender.submit(posted(key, bob, []byte("hello"))))

@@ -77,7 +77,8 @@ type logMailbox struct {
 	// unreadable is why the reading or writing that is under way has not ended, or nil. No reading begins meanwhile.
 	unreadable atomic.Pointer[error]
 
-	wasRead atomic.Bool // some drain has been complete
+	wasRead atomic.Bool               // some drain has been complete
+	readAt  atomic.Pointer[time.Time] // when a reading last ended
 	letters letterList
 	heads   map[mail.Stream]uint64 // how far the keylog.Set has each stream
 	missed  uint64                 // the reader's count, after its last drain
@@ -124,10 +125,13 @@ func (m *logMailbox) staysFull(ctx context.Context) bool {
 // refresh returns once the keylog.Set has all that had been written when it began, by any copy of the gateway.
 // It spares a reading unless there is a letter that it has neither read nor written.
 func (m *logMailbox) refresh(ctx context.Context) error {
-	if more, err := m.reader.HasMore(ctx, m.heads); err != nil || !more {
+	if more, err := m.reader.HasMore(ctx, m.heads); err != nil {
 		return err
+	} else if more {
+		return m.read(ctx)
 	}
-	return m.read(ctx)
+	m.readAt.Store(new(time.Now()))
+	return nil
 }
 
 // read is like refresh, and also lists the letters that have been written here.
@@ -165,6 +169,7 @@ func (m *logMailbox) read(ctx context.Context) error {
 		if m.missed == before && !gap {
 			m.former.convert(unmarked, m.keys)
 			m.wasRead.Store(true)
+			m.readAt.Store(new(time.Now()))
 			return nil
 		}
 	}

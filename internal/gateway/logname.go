@@ -25,6 +25,8 @@ type logName struct {
 	Try    uint64 // where to start looking for an address that is near enough
 	// Host is the identity whose log it is, if that is another.
 	Host *client.Identity `json:",omitempty"`
+	// Since is the least sent.Record.Place of a record that was made with this log. It is zero for the first log.
+	Since uint64 `json:",omitempty"`
 }
 
 // search looks for the log's identity for some tenths of a second, and returns it if it is found.
@@ -53,8 +55,8 @@ func (j *journal) logName(config *Config) (name logName, err error) {
 	if config.sharesLog() {
 		asked = logName{Number: config.host.config.logNumber(), Host: new(config.host.Identity())}
 	}
-	err = j.db.Update(func(tx *boltfile.Tx) error {
-		if value := tx.Bucket(logBucket).Get(logBucket); value != nil {
+	err = j.change(func(b books) error {
+		if value := b.Bucket(logBucket).Get(logBucket); value != nil {
 			if err := json.Unmarshal(value, &name); err != nil {
 				return err
 			}
@@ -76,8 +78,15 @@ func (j *journal) logName(config *Config) (name logName, err error) {
 			const text = "this gateway's keys are in log %d, and not in log %d; start it with --key-log %[1]d"
 			return fmt.Errorf(text, name.Number, asked.Number)
 		}
-		return put(tx.Bucket(logBucket), logBucket, name)
+		if name.Number > 1 && name.Since == 0 {
+			name.Since = b.nextPlace()
+		}
+		return put(b.Bucket(logBucket), logBucket, name)
 	})
+	j.span = logSpan{number: name.Number, since: name.Since}
+	if config.sharesLog() {
+		j.span.scope = scopeOf(client.IdentityOf(config.Client.Secret))
+	}
 	return name, err
 }
 

@@ -19,6 +19,8 @@ import (
 // refused, so whatever has filled the log, a deletion finds room.
 const (
 	mainWriters = 2
+	// markWriters may write marks to a full log. Their shares make about one more mailbox.
+	markWriters = mainWriters + 2
 	// maxWriters is the number of senders beyond which a mailbox's shares get no smaller.
 	maxWriters = 256
 )

@@ -27,6 +27,7 @@ paths:
       security: []
       responses:
         "200": {description: It does.}
+        "503": {$ref: "#/components/responses/Error", description: Its work has stood still for 5 s.}
   /readyz:
     get:
       operationId: ready
@@ -177,12 +178,17 @@ paths:
           in: query
           description: >-
             Succeeds only for a message that will never arrive: one that was refused, or that this run of the gateway has
-            saved and has not yet offered to the key log. It then waits at most 5 s for the network. Until that has the deletion, an earlier backup would send the message.
+            saved and has not yet offered to the key log. The run must have read that log once.
+            It waits at most 5 s for another reading, and 5 s for the network to have the deletion. Until then an earlier backup would send the message.
           schema: {type: boolean, default: false}
       responses:
-        "204": {description: It is forgotten.}
+        "204":
+          description: It is forgotten.
+          headers:
+            Lanternet-Unchecked: {$ref: "#/components/headers/Unchecked"}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "It is pending, or with `withdraw` it may have left. Nothing is erased."}
+        "503": {$ref: "#/components/responses/Error", description: The key log has been out of reach for 30 s. Ask again.}
   /v1/messages/{key}/receipt:
     parameters:
       - $ref: "#/components/parameters/key"
@@ -193,7 +199,7 @@ paths:
         "200": {description: "The file. Its `stamp` is null if the anchors gave none in time.", content: {application/json: {schema: {type: object}}}}
         "404": {$ref: "#/components/responses/Error", description: "No message has this key, or it has been deleted."}
         "409": {$ref: "#/components/responses/Error", description: "The message is not delivered, or the gateway was restored from before it was."}
-        "503": {$ref: "#/components/responses/Error", description: The anchors did not confirm the key that signed.}
+        "503": {$ref: "#/components/responses/Error", description: "The key log cannot be read, or the anchors did not confirm the key that signed."}
   /v1/messages/{key}/reply:
     parameters:
       - $ref: "#/components/parameters/key"
@@ -441,6 +447,12 @@ webhooks:
       responses:
         2XX: {description: "The message is taken, and the gateway acknowledges it."}
 components:
+  headers:
+    Unchecked:
+      description: >-
+        The key log could not be read, so another copy may have used or deleted the key. A key's receipt file, reply and
+        confirmation can have this header too.
+      schema: {const: "true"}
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
@@ -477,6 +489,7 @@ components:
         to: {$ref: "#/components/schemas/Identity"}
         state: {enum: [delivered, pending, refused, unknown]}
         reason: {type: string, description: Why it is not delivered.}
+        unchecked: {type: boolean, description: "The key log has not confirmed this, so another copy may have used or deleted the key."}
         receipt:
           type: object
           required: [id, number, section_key, signers, members, verified]

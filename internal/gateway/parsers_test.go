@@ -30,7 +30,7 @@ func checkStorable(t *testing.T, j *journal, r *record) {
 		check(t, err)
 		return errUnchanged
 	}))
-	digest := kept.newDigest()
+	digest := newDigest(kept.Envelope)
 	digest.Write(kept.Content)
 	if kept.Key != r.Key || kept.To != r.To || r.Body == "" && quorum.Hash(digest.Sum(nil)) != r.Digest {
 		t.Errorf("%+v is read back as %+v", r, kept)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -18,8 +19,25 @@ type reconciler struct {
 	journal *journal
 	wake    chan struct{}
 
+	// recall adds the keys that an earlier run has left unlogged. It does so once.
+	recall func() error
+
 	mu   sync.Mutex
-	keys []string
+	keys []string // that are yet to be looked at
+	// waiting are those whose receipts the log lacked at the last look.
+	waiting map[string]bool
+}
+
+func newReconciler(k *keeper, scope string, j *journal) *reconciler {
+	r := &reconciler{keeper: k, scope: scope, journal: j, wake: make(chan struct{}, 1), waiting: map[string]bool{}}
+	r.recall = sync.OnceValue(func() error {
+		return j.eachDelivered(func(known *record) {
+			if !known.Logged && !j.span.follows(known) {
+				r.add(known.Key)
+			}
+		})
+	})
+	return r
 }
 
 func (r *reconciler) add(keys ...string) {
@@ -29,22 +47,38 @@ func (r *reconciler) add(keys ...string) {
 	signal(r.wake)
 }
 
-func (r *reconciler) take() (keys []string) {
+// followed returns the keys whose receipts the log may lack.
+func (r *reconciler) followed() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	keys, r.keys = r.keys, nil
-	return keys
+	return slices.AppendSeq(slices.Clone(r.keys), maps.Keys(r.waiting))
+}
+
+// takeArrived returns the entries of the keys whose receipts the log has, and whether others are left.
+// It drops those that the log has as spent.
+func (r *reconciler) takeArrived() (arrived []keylog.Entry, left bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, key := range r.keys {
+		r.waiting[key] = true
+	}
+	r.keys = nil
+	maps.DeleteFunc(r.waiting, func(key string, _ bool) bool {
+		e, stage := r.keyLog.keys.Get(r.scope + key)
+		if stage == keylog.Arrived {
+			arrived = append(arrived, e)
+		}
+		return stage >= keylog.Arrived
+	})
+	return arrived, len(r.waiting) > 0
 }
 
 // run works until ctx ends. It pauses after each commit, since posts wait for the same file.
 func (r *reconciler) run(ctx context.Context) error {
-	waiting := map[string]bool{}
 	for {
 		ended, change := ctx.Err() != nil, r.keyLog.keys.NextChange()
-		for _, key := range r.take() {
-			waiting[key] = true
-		}
-		unnoted, err := r.sift(waiting)
+		arrived, left := r.takeArrived()
+		unnoted, err := r.sift(arrived)
 		for batch := range slices.Chunk(unnoted, moveBatch) {
 			err = cmp.Or(err, r.journal.noteLogged(batch))
 			if pause(ctx, firstPause) != nil { // the next start finds any further batches again
@@ -54,7 +88,7 @@ func (r *reconciler) run(ctx context.Context) error {
 		if err != nil || ended {
 			return err
 		}
-		if len(waiting) == 0 {
+		if !left {
 			change = nil
 		}
 		select {
@@ -65,17 +99,11 @@ func (r *reconciler) run(ctx context.Context) error {
 	}
 }
 
-// sift takes from a set the keys that the log has as arrived or spent. It returns those that the journal is to note.
-func (r *reconciler) sift(waiting map[string]bool) (unnoted []keylog.Entry, err error) {
+// sift returns those of some receipts' entries that the journal is to note, and has their answers marked.
+func (r *reconciler) sift(arrived []keylog.Entry) (unnoted []keylog.Entry, err error) {
 	err = r.journal.view(func(b books) error {
-		for key := range waiting {
-			e, stage := r.keyLog.keys.Get(r.scope + key)
-			if stage >= keylog.Arrived {
-				delete(waiting, key)
-			}
-			if stage != keylog.Arrived {
-				continue
-			}
+		for _, e := range arrived {
+			_, key := keylog.SplitScope(e.Key)
 			known, err := b.read(key)
 			if errors.Is(err, errSpent) || !validKey.MatchString(key) {
 				continue

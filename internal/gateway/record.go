@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/address"
@@ -31,8 +32,9 @@ type record struct {
 	note
 	draft
 
-	kept    *sent.Record // as it was read; nil if only the log has the key
-	repeats bool         // it was posted under a key that the log has claimed for the same message
+	kept      *sent.Record // as it was read; nil if only the log has the key
+	repeats   bool         // it was posted under a key that the log has claimed for the same message
+	unchecked bool         // as in message
 }
 
 // note is the gateway's own part of a record.
@@ -57,7 +59,13 @@ type draft struct {
 	// Envelope is nil if the message has none. Body names the file that has the Content, if that is large.
 	Envelope *mail.Envelope `json:",omitempty"`
 	Body     string         `json:",omitempty"`
+	Spaced   *spaced        `json:",omitempty"`
 	formerUse
+}
+
+// isMessage reports whether a recipient and a digest are those of the record's message.
+func (r *record) isMessage(to client.Identity, digest quorum.Hash) bool {
+	return r.To == to && (r.Digest == digest || r.Spaced != nil && r.Spaced.Digest == digest)
 }
 
 // hasFile reports whether the record has its receipt file. One that another copy has delivered has not.
@@ -70,7 +78,7 @@ func (r *record) mayBeConfirmed() bool {
 
 // adopt makes a record say what the log does of its key.
 func (r *record) adopt(e *keylog.Entry) {
-	r.Contested = r.Contested || r.State == pending && r.kept != nil && (r.To != e.To || r.Digest != e.Digest)
+	r.Contested = r.Contested || r.State == pending && r.kept != nil && !r.isMessage(e.To, e.Digest)
 	r.To, r.Digest, r.Receipt = e.To, e.Digest, e.Receipt
 	r.State, r.Reason = delivered, ""
 	if e.Receipt == nil {
@@ -82,6 +90,7 @@ func (r *record) adopt(e *keylog.Entry) {
 type books struct {
 	*boltfile.Tx
 	*sent.Ledger
+	span *logSpan
 }
 
 // read returns a key's record.
@@ -172,16 +181,25 @@ func (b books) write(r *record) error {
 	return nil
 }
 
-func (b books) spentIn(id keylog.BlockID) (numbers keylog.Spans, err error) {
-	if value := b.Bucket(spentBucket).Get(id[:]); value != nil {
+func spentIn(bucket *boltfile.Bucket, block []byte) (numbers keylog.Spans, err error) {
+	if value := bucket.Get(block); value != nil {
 		err = wire.Decode(value, &numbers)
 	}
 	return numbers, err
 }
 
+// addSpent notes a key under its block's ID, which follows a prefix.
+func addSpent(bucket *boltfile.Bucket, prefix []byte, key string) error {
+	id, number := keylog.Locate(key)
+	block := slices.Concat(prefix, id[:])
+	numbers, err := spentIn(bucket, block)
+	numbers = numbers.Union(keylog.Spans{{First: number, Last: number}})
+	return errors.Join(err, bucket.Put(block, wire.Encode(&numbers)))
+}
+
 func (b books) checkUnspent(key string) error {
 	id, number := keylog.Locate(key)
-	numbers, err := b.spentIn(id)
+	numbers, err := spentIn(b.Bucket(spentBucket), id[:])
 	if numbers.Has(number) {
 		return errSpent
 	}
@@ -190,12 +208,13 @@ func (b books) checkUnspent(key string) error {
 
 // spend erases all that is kept under a key, and notes that the key is spent.
 func (b books) spend(key string) error {
-	id, number := keylog.Locate(key)
-	numbers, err := b.spentIn(id)
 	if kept := b.WithKey(key); kept != nil {
 		b.takeUpStrays(kept)
 		b.Erase(kept.Serial)
 	}
-	numbers = numbers.Union(keylog.Spans{{First: number, Last: number}})
-	return errors.Join(err, b.Bucket(spentBucket).Put(id[:], wire.Encode(&numbers)))
+	err := addSpent(b.Bucket(spentBucket), nil, key)
+	if bucket, prefix := b.span.spent(); prefix != nil {
+		err = errors.Join(err, addSpent(b.Bucket(bucket), prefix, b.span.scope+key))
+	}
+	return err
 }

@@ -61,6 +61,13 @@ func (v *keyView) placedClaims() []keylog.Entry {
 	})
 }
 
+// streamOf returns the stream of a claim that has a place.
+func (v *keyView) streamOf(claim *keylog.Entry) mail.Stream {
+	stream := v.signer
+	stream.Recipient, stream.Nonce = client.Identity(claim.To).Address(), claim.Place.Stream
+	return stream
+}
+
 // recoverReceipt gives the log a claimed key's receipt, if the section shows one. Otherwise the key stays unknown.
 func (v *keyView) recoverReceipt(ctx context.Context, key string) error {
 	e, stage := v.inLog(key)
@@ -69,9 +76,7 @@ func (v *keyView) recoverReceipt(ctx context.Context, key string) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
-	stream := v.signer
-	stream.Recipient, stream.Nonce = client.Identity(e.To).Address(), e.Place.Stream
-	delivery, none := v.client.ReceiptFrom(asking, stream, e.Place.Position.Number)
+	delivery, none := v.client.ReceiptFrom(asking, v.streamOf(&e), e.Place.Position.Number)
 	if none != nil {
 		return context.Cause(ctx)
 	}

@@ -127,6 +127,9 @@ func readPost(w http.ResponseWriter, r *http.Request, large bodies) (posted *rec
 	if posted.Envelope, err = readEnvelope(r.URL.Query()); err != nil {
 		return posted, err
 	}
+	if given := r.URL.Query().Get("type"); posted.Envelope != nil && posted.Envelope.Type != given {
+		posted.Spaced = &spaced{Type: given}
+	}
 	return posted, readContent(w, r, posted, large)
 }
 

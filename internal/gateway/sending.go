@@ -15,6 +15,7 @@ const maxHanded = 256
 type attempt struct {
 	posted, known *record
 	err           error
+	unchecked     bool // as in record
 }
 
 func (a *attempt) isNew() bool { return isUnused(a.known, a.err) || a.posted.repeats }
@@ -24,10 +25,11 @@ func (a *attempt) isPending() bool {
 	return a.err == nil && a.known.State == pending && a.matches(a.known)
 }
 
-func (a *attempt) matches(r *record) bool { return r.To == a.posted.To && r.Digest == a.posted.Digest }
+func (a *attempt) matches(r *record) bool { return a.posted.isMessage(r.To, r.Digest) }
 
 // send sends a message unless its key has been used, and waits for the key's outcome until patience ends.
 func (s *sender) send(ctx, patience context.Context, posted *record) (*record, error) {
+	s.keys.freshen(ctx, patience)
 	a := s.prepare(ctx, posted)
 	if a.isNew() {
 		if err := s.submit(posted); err != nil {
@@ -38,14 +40,16 @@ func (s *sender) send(ctx, patience context.Context, posted *record) (*record, e
 }
 
 // prepare looks a message's key up. A new message is saved without a reading of the log, but not refused without one.
-// Nor does one that repeats a claim wait for a reading.
+// Nor does one that repeats a claim wait for a reading. While the log cannot be read, a post's answer is unchecked.
 func (s *sender) prepare(ctx context.Context, posted *record) attempt {
-	s.keys.learnOfCopies(ctx, posted.Key)
-	a := attempt{posted: posted}
+	a := attempt{posted: posted, unchecked: s.keys.learnOfCopies(ctx, posted.Key)}
 	a.known, a.err = s.keys.current(posted.Key)
 	s.admitRepeat(&a, nil)
 	if !a.isNew() || s.keys.keyLog.isFull() && !posted.repeats {
-		a.known, a.err = s.keys.lookUp(ctx, posted.Key)
+		if a.known, a.err = s.keys.lookUp(ctx, posted.Key); errors.Is(a.err, errNoLookUp) {
+			a.known, a.err = s.keys.current(posted.Key)
+			a.unchecked = true
+		}
 		s.admitRepeat(&a, nil)
 	}
 	return a
@@ -71,11 +75,17 @@ func (s *sender) conclude(ctx, patience context.Context, a *attempt) (*record, e
 	if a.isNew() || a.isPending() {
 		r, err = s.follow(ctx, patience, a.posted.Key)
 	}
+	if errors.Is(err, errNoLookUp) {
+		r, err = s.keys.current(a.posted.Key)
+		a.unchecked = true
+	}
 	switch {
 	case errors.Is(err, errSpent):
 		return nil, problem{err, http.StatusUnprocessableEntity}
 	case err == nil && !a.matches(r):
 		return nil, errKeyInUse
+	case err == nil:
+		r.unchecked = a.unchecked
 	}
 	return r, err
 }

@@ -6,13 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
+	"github.com/lanternet/lanternet/internal/protocol/sent"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -27,17 +28,20 @@ func (s *sender) admitRepeat(a *attempt, ahead map[string]bool) {
 	if !claimed || a.err != nil || a.known.State != unknown {
 		return
 	}
-	a.known.Reason = s.outOfTurn(&claim, func(key string) bool {
-		r, err := s.journal.get(key)
-		return ahead[key] || err == nil && r.State == pending
-	})
+	a.known.Reason = s.outOfTurn(&claim, func(key string) bool { return ahead[key] || s.hasState(key, pending, delivered) })
 	a.posted.repeats = a.known.Reason == ""
+}
+
+// hasState reports whether the journal has a key in one of some states. It has a delivery before the log does.
+func (s *sender) hasState(key string, states ...sent.State) bool {
+	r, err := s.journal.get(key)
+	return err == nil && slices.Contains(states, r.State)
 }
 
 // claimOf returns what the log says of a record's key, if that is a claim for the same message, and names its place.
 func (s *sender) claimOf(r *record) (claim keylog.Entry, claimed bool) {
 	e, stage := s.keys.inLog(r.Key)
-	same := stage == keylog.Claimed && e.To == r.To && e.Digest == r.Digest
+	same := stage == keylog.Claimed && r.isMessage(e.To, e.Digest)
 	return e, same && e.Place != nil && e.Place.Number() > 0
 }
 
@@ -81,9 +85,8 @@ func (s *sender) isClaimed(r *record) bool {
 
 // repeatClaims ends each claimed record as soon as it has been repeated. The log gets its receipt meanwhile.
 func (s *sender) repeatClaims(to client.Identity) {
-	repeated := map[string]bool{}
 	for r, claim := s.nextClaimed(to, nil); r != nil; r, claim = s.nextClaimed(to, r) {
-		reason := s.outOfTurn(&claim, func(key string) bool { return repeated[key] })
+		reason := s.outOfTurn(&claim, func(key string) bool { return s.hasState(key, delivered) })
 		if reason == "" {
 			s.takeOver(r, &claim)
 		}
@@ -91,13 +94,15 @@ func (s *sender) repeatClaims(to client.Identity) {
 			return
 		}
 		body := r.Body
+		if claim.Receipt != nil {
+			s.keys.reconciler.add(r.Key)
+		}
 		if s.journal.mustSave(s.journal.endRepeat(r, &claim, reason)) != nil {
 			return // the gateway is closed
 		}
 		s.dropBody(r.Key, body)
-		if repeated[r.Key] = claim.Receipt != nil; claim.Receipt != nil {
+		if claim.Receipt != nil {
 			s.keys.chores.add(func(c *chores) { c.receipts = append(c.receipts, claim) })
-			s.keys.reconciler.add(r.Key)
 		}
 	}
 }
@@ -122,14 +127,40 @@ func (s *sender) nextClaimed(to client.Identity, ended *record) (*record, keylog
 	return nil, keylog.Entry{}
 }
 
-// takeOver sends a claimed record's letter, and gives the claim its receipt if one comes.
+// takeOver sends a claimed record's letter, and gives the claim its receipt. Like any saved message, the letter outlasts
+// an outage and a full mailbox. It gets no receipt only if it can never have one, or the gateway closes.
 func (s *sender) takeOver(r *record, claim *keylog.Entry) {
 	delivery, err := repeat(s.keys.open, s.client, claim, r, s.bodies())
+	for errors.Is(err, context.DeadlineExceeded) && !s.followsAGap(claim, err) {
+		delivery, err = repeat(s.keys.open, s.client, claim, r, s.bodies())
+	}
 	if err != nil {
 		s.log.Warn("a message that another copy had claimed has no receipt", "key", r.Key, "reason", err)
 		return
 	}
 	claim.Receipt, claim.Place = receiptOf(&delivery, delivery.Receipt.Message), nil
+}
+
+// followsAGap reports whether a claim's letter is late because the message before it has never arrived, as when that
+// one's key was deleted instead of being posted again. It says so only once it has ruled out all other causes.
+func (s *sender) followsAGap(claim *keylog.Entry, late error) bool {
+	at := claim.Place
+	if _, logged := s.keys.keyLog.keys.WithReceipt(at.After); logged || at.Number() == 1 {
+		return false
+	}
+	if errors.Is(late, mail.ErrMailboxFull) || errors.Is(late, mail.ErrOverloaded) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.keys.open, recoveryTime)
+	defer cancel()
+	stream := s.keys.streamOf(claim)
+	for _, section := range []address.Address{s.client.Identity().Address(), stream.Recipient} {
+		if count, err := s.client.Headcount(ctx, section); err != nil || count.Short() {
+			return false
+		}
+	}
+	_, none := s.client.ReceiptFrom(ctx, stream, at.Number()-1)
+	return none != nil
 }
 
 // endRepeat gives a pending record the outcome of its claim.
@@ -154,7 +185,7 @@ func repeat(
 		After: mail.Position{Number: at.Number() - 1, Hash: at.After},
 	}
 	switch {
-	case r.Digest != claim.Digest:
+	case !r.isMessage(claim.To, claim.Digest):
 		return client.Delivery{}, errKeyInUse
 	case r.Envelope == nil:
 		return original.Repeat(ctx, c, r.Content)
@@ -162,6 +193,9 @@ func repeat(
 		return client.Delivery{}, errNoOrigin
 	}
 	envelope := *r.Envelope
+	if r.Digest != claim.Digest {
+		envelope.Type = r.Spaced.Type
+	}
 	envelope.Sent = time.UnixMilli(int64(at.Sent))
 	if r.Body == "" {
 		return original.RepeatPost(ctx, c, envelope, bytes.NewReader(r.Content))
@@ -185,18 +219,13 @@ func (s *sender) firstBefore(claim *keylog.Entry, onItsWay func(key string) bool
 	}
 	var rivals []rival
 	orders := map[[8]byte]uint64{} // by stream
-	for _, e := range s.keys.keyLog.keys.ClaimsUpTo(math.MaxUint64).Entries {
-		if e.Pair() == claim.Pair() {
-			_, key := keylog.SplitScope(e.Key)
-			r := rival{cmp.Or(e.Place, new(keylog.Place)), key, e.Salt}
-			rivals, orders[r.Stream] = append(rivals, r), max(orders[r.Stream], r.Order)
-		}
+	for _, e := range s.keys.keyLog.keys.ClaimsOf(claim.Pair()) {
+		_, key := keylog.SplitScope(e.Key)
+		r := rival{cmp.Or(e.Place, new(keylog.Place)), key, e.Salt}
+		rivals, orders[r.Stream] = append(rivals, r), max(orders[r.Stream], r.Order)
 	}
 	at := claim.Place
 	rivals = slices.DeleteFunc(rivals, func(r rival) bool {
-		if onItsWay(r.key) {
-			return true
-		}
 		if r.Stream == at.Stream {
 			return r.Number() == 0 || r.Number() >= at.Number()
 		}
@@ -204,10 +233,20 @@ func (s *sender) firstBefore(claim *keylog.Entry, onItsWay func(key string) bool
 		own := signed && sending.(*client.Sending).Message.Salt == r.salt
 		return at.Number() > 1 || own || orders[r.Stream] > at.Order
 	})
+	inOrder := func(a, b rival) int {
+		byStream := cmp.Compare(orders[a.Stream], orders[b.Stream])
+		return cmp.Or(byStream, cmp.Compare(a.Number(), b.Number()), cmp.Compare(a.key, b.key))
+	}
 	if len(rivals) == 0 {
 		return "", false
 	}
-	return slices.MinFunc(rivals, func(a, b rival) int {
-		return cmp.Or(cmp.Compare(orders[a.Stream], orders[b.Stream]), cmp.Compare(a.Number(), b.Number()))
-	}).key, true
+	// The message just before was let on its way by this same rule, so a long backlog needs one look for each.
+	if last := slices.MaxFunc(rivals, inOrder); last.Stream == at.Stream && onItsWay(last.key) {
+		return "", false
+	}
+	slices.SortFunc(rivals, inOrder)
+	if i := slices.IndexFunc(rivals, func(r rival) bool { return !onItsWay(r.key) }); i >= 0 {
+		return rivals[i].key, true
+	}
+	return "", false
 }

@@ -22,12 +22,23 @@ type Replica struct {
 
 	Receipts  map[string]Entry
 	Deletions map[string]bool
+	spent     map[BlockID]Spans // deletions whose keys are no longer known
 	marks     map[Mark]bool
 }
 
 // NewReplica returns a replica without a term. Its driver merges each page into the set once the mailbox has that.
 func NewReplica(set *Set) *Replica {
-	return &Replica{set: set, Receipts: map[string]Entry{}, Deletions: map[string]bool{}, marks: map[Mark]bool{}}
+	return &Replica{
+		set: set, Receipts: map[string]Entry{}, Deletions: map[string]bool{},
+		spent: map[BlockID]Spans{}, marks: map[Mark]bool{},
+	}
+}
+
+// Spend makes some deletions due.
+func (r *Replica) Spend(blocks []Block) {
+	for _, b := range blocks {
+		r.spent[b.ID] = r.spent[b.ID].Union(b.Numbers)
+	}
 }
 
 // OpenTerm takes a term above all that are known. It counts once its opening is written.
@@ -162,15 +173,26 @@ func (r *Replica) Facts(full bool) (c Contents) {
 		_, stage := r.set.Get(key)
 		return stage == Spent
 	})
-	if !full || len(r.Deletions) >= DeletionBatch {
+	maps.DeleteFunc(r.spent, func(id BlockID, numbers Spans) bool { return r.set.HasSpent(Block{id, numbers}) })
+	if !full || len(r.spent)+len(r.Deletions) >= DeletionBatch {
 		c.Spent = BlocksOf(slices.Sorted(maps.Keys(r.Deletions)))
+		for _, id := range slices.SortedFunc(maps.Keys(r.spent), compareBlockIDs) {
+			c.Spent = append(c.Spent, Block{id, r.spent[id]})
+		}
 	}
-	maps.DeleteFunc(r.marks, func(m Mark, _ bool) bool { return !r.set.Lacks(m) })
 	if !full { // the spare writers' room is left to deletions
-		c.Marks = slices.SortedFunc(maps.Keys(r.marks), compareMarks)
+		c.Marks = r.DueMarks()
 	}
 	return c
 }
+
+// DueMarks returns those that are to be written, and forgets those that the log has.
+func (r *Replica) DueMarks() []Mark {
+	maps.DeleteFunc(r.marks, func(m Mark, _ bool) bool { return !r.set.Lacks(m) })
+	return slices.SortedFunc(maps.Keys(r.marks), compareMarks)
+}
+
+func compareBlockIDs(a, b BlockID) int { return slices.Compare(a[:], b[:]) }
 
 func compareReceipts(a, b Entry) int {
 	return cmp.Or(cmp.Compare(a.Receipt.Number, b.Receipt.Number), cmp.Compare(a.Key, b.Key))

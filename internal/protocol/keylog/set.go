@@ -1,7 +1,6 @@
 package keylog
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -35,7 +34,8 @@ type Set struct {
 type (
 	keptEntry struct {
 		Entry
-		number  int // of its key, in its block
+		block   BlockID
+		number  int // of its key, in that block
 		edition uint64
 	}
 	keptBlock struct {
@@ -77,6 +77,14 @@ func (s *Set) Get(key string) (Entry, Stage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.find(key)
+}
+
+// HasSpent reports whether all of a block's keys are spent.
+func (s *Set) HasSpent(b Block) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := s.spent[b.ID].numbers
+	return slices.Equal(known.Union(b.Numbers), known)
 }
 
 // WithReceipt returns the entry whose receipt has an ID, if there is one.
@@ -193,7 +201,8 @@ func (s *Set) addClaim(e Entry, in Term, edition uint64) {
 	if s.claims[in] == nil {
 		s.claims[in] = map[string]keptEntry{}
 	}
-	s.claims[in][e.Key] = keptEntry{Entry: e, edition: max(edition, s.claims[in][e.Key].edition)}
+	id, number := Locate(e.Key)
+	s.claims[in][e.Key] = keptEntry{e, id, number, max(edition, s.claims[in][e.Key].edition)}
 }
 
 func (s *Set) addReceipt(e Entry, edition uint64) {
@@ -201,7 +210,7 @@ func (s *Set) addReceipt(e Entry, edition uint64) {
 	if i := indexOf(s.receipts[id], number); i >= 0 {
 		s.receipts[id][i].edition = max(s.receipts[id][i].edition, edition)
 	} else if !s.spent[id].numbers.Has(number) {
-		s.receipts[id] = append(s.receipts[id], keptEntry{e, number, edition})
+		s.receipts[id] = append(s.receipts[id], keptEntry{e, id, number, edition})
 		s.keyOf[e.Receipt.ID] = e.Key
 		s.factSize += len(wire.Encode(&e))
 	}
@@ -264,6 +273,18 @@ func (s *Set) ClaimsUpTo(edition uint64) (c Contents) {
 	return c
 }
 
+// ClaimsOf returns the claims of a pair that count, in no order.
+func (s *Set) ClaimsOf(pair Pair) (claims []Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, claim := range s.claims[s.whole] {
+		if claim.Pair() == pair && !s.spent[claim.block].numbers.Has(claim.number) {
+			claims = append(claims, claim.Entry)
+		}
+	}
+	return claims
+}
+
 // FactsUpTo returns the facts that need a page up to some edition.
 func (s *Set) FactsUpTo(edition uint64) (c Contents) {
 	s.mu.Lock()
@@ -288,7 +309,7 @@ func (s *Set) FactsUpTo(edition uint64) (c Contents) {
 		}
 	}
 	slices.SortFunc(c.Entries, compareReceipts)
-	slices.SortFunc(c.Spent, func(a, b Block) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	slices.SortFunc(c.Spent, func(a, b Block) int { return compareBlockIDs(a.ID, b.ID) })
 	slices.SortFunc(c.Marks, compareMarks)
 	return c
 }
