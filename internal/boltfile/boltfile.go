@@ -48,7 +48,7 @@ func Open(path string) (*DB, error) {
 	case err != nil:
 		return nil, err
 	}
-	return &DB{db: db, location: locate(db)}, nil
+	return wrap(db, false), nil
 }
 
 // Peek reads from a file without the check of all of it, whose time grows with its size. So whatever is read must have
@@ -67,7 +67,7 @@ func Peek(path string, read func(*Tx) error) (err error) {
 		return err
 	}
 	defer db.Close()
-	return (&DB{db: db}).View(read)
+	return db.View(func(tx *bolt.Tx) error { return read(&Tx{tx: tx}) })
 }
 
 // check reads a whole file. Opened for reading only, bbolt looks at no more than the two pages that have checksums of their own.

@@ -32,18 +32,25 @@ func sequenceTerm(bucket []byte, sequence uint64) uint64 {
 type DB struct {
 	db       *bolt.DB
 	borrowed bool
-	location
+	watch    *watch
+	release  func()
+}
+
+func wrap(db *bolt.DB, borrowed bool) *DB {
+	d := &DB{db: db, borrowed: borrowed}
+	d.watch, d.release = watchOf(db)
+	return d
 }
 
 // Lend returns the file for Borrow, as a type that a public package can name.
 func (d *DB) Lend() *bolt.DB { return d.db }
 
 // Borrow returns a file that stays its owner's to close.
-func Borrow(db *bolt.DB) *DB { return &DB{db: db, borrowed: true, location: locate(db)} }
+func Borrow(db *bolt.DB) *DB { return wrap(db, true) }
 
 // Close releases the file, unless it is borrowed.
 func (d *DB) Close() error {
-	if d.borrowed {
+	if d.release(); d.borrowed {
 		return nil
 	}
 	return d.db.Close()
@@ -51,13 +58,26 @@ func (d *DB) Close() error {
 
 // View runs a transaction that only reads.
 func (d *DB) View(do func(*Tx) error) error {
-	return d.db.View(func(tx *bolt.Tx) error { return do(&Tx{tx: tx}) })
+	last := d.watch.last.Load()
+	return d.db.View(func(tx *bolt.Tx) error {
+		if err := d.watch.demand(last == nil || tx.ID() >= last.id); err != nil {
+			return err
+		}
+		return do(&Tx{tx: tx})
+	})
 }
 
 // Update runs a transaction, and commits it unless that fails. After ErrGone a file that was only moved may have it.
 func (d *DB) Update(do func(*Tx) error) error {
+	w := d.watch
+	w.committing.Lock()
+	defer w.committing.Unlock()
+	if _, err := w.checkPlace(); err != nil {
+		return err
+	}
+	var made *commit
 	err := d.db.Update(func(tx *bolt.Tx) error {
-		if err := d.Check(); err != nil {
+		if err := w.checkContents(tx); err != nil {
 			return err
 		}
 		sum, err := tx.CreateBucketIfNotExists(sumBucket) // a borrowed file may lack it
@@ -68,12 +88,19 @@ func (d *DB) Update(do func(*Tx) error) error {
 		if err := do(t); err != nil || t.err != nil {
 			return errors.Join(err, t.err)
 		}
+		made = &commit{tx.ID(), t.sum}
 		return sum.SetSequence(t.sum)
 	})
+	if err != nil && made != nil { // a commit that has failed may be in the file or not
+		w.last.Store(nil)
+	}
 	if err != nil {
 		return err
 	}
-	return d.Check()
+	w.last.Store(made)
+	size, err := w.checkPlace()
+	w.size.Store(max(size, w.size.Load()))
+	return err
 }
 
 // Tx is a transaction.

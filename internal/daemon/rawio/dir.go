@@ -50,8 +50,8 @@ func MakeDir(path string, mode fs.FileMode) error {
 	return SyncDir(parent)
 }
 
-// Stamp says which file a path leads to, and when that last changed.
+// Stamp says which file a path leads to, and when that last changed. No program can set that time back.
 type Stamp struct {
 	Device, Inode uint64
-	Modified      time.Time
+	Changed       time.Time
 }

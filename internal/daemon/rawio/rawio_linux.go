@@ -66,9 +66,9 @@ func StatCached(path string) (_ Stamp, ok bool) {
 	var stat unix.Statx_t
 	var empty byte
 	_, _, errno = syscall.RawSyscall6(unix.SYS_STATX, fd, uintptr(unsafe.Pointer(&empty)),
-		unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MTIME, uintptr(unsafe.Pointer(&stat)), 0)
+		unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_CTIME, uintptr(unsafe.Pointer(&stat)), 0)
 	_, _, _ = syscall.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
-	return Stamp{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec))}, errno == 0
+	return Stamp{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, time.Unix(stat.Ctime.Sec, int64(stat.Ctime.Nsec))}, errno == 0
 }
 
 // readStart reads from the start of a file, and returns how much it got. A failure gets nothing.

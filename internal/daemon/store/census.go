@@ -35,9 +35,11 @@ type census struct {
 	mu     sync.Mutex
 	needed map[string]bool
 
-	checking sync.Mutex
-	inodes   map[string]inode // of the directory and the log
-	audited  time.Time        // the directory's time at the last audit, if no later change can have the same
+	checking  sync.Mutex
+	inodes    map[string]inode       // of the directory and the log
+	audited   time.Time              // the directory's time at the last audit, if no later change can have the same
+	manifests map[string]fs.FileInfo // as the last audit found them
+	tail      tail
 }
 
 type inode struct{ device, number uint64 }
@@ -115,26 +117,45 @@ func (c *census) pin(paths ...string) error {
 	return nil
 }
 
-// check makes no call that wakes the scheduler, unless the directory has changed.
+// changed returns the time of a pinned file's last change. It makes no call that wakes the scheduler, unless the system
+// lacks one. It then returns a time that a copy can set back, so a look relies on no time.
+func (c *census) changed(path string) (time.Time, error) {
+	if cached, ok := rawio.StatCached(path); ok && c.inodes[path] == (inode{cached.Device, cached.Inode}) {
+		return cached.Changed, nil
+	}
+	info, err := c.statPinned(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
+
+// check follows each sync, and audits the files if the directory has changed.
 func (c *census) check() error {
 	c.checking.Lock()
 	defer c.checking.Unlock()
-	cached, ok := rawio.StatCached(c.dir)
-	if ok && c.inodes[c.dir] == (inode{cached.Device, cached.Inode}) && cached.Modified.Equal(c.audited) {
-		return nil
-	}
 	now := time.Now()
-	info, err := c.statPinned(c.dir)
-	if err != nil || info.ModTime().Equal(c.audited) {
+	changed, err := c.changed(c.dir)
+	if err != nil || changed.Equal(c.audited) {
 		return err
 	}
 	if err := c.audit(); err != nil {
 		return err
 	}
-	if now.Sub(info.ModTime()).Abs() > clockTick {
-		c.audited = info.ModTime()
+	if now.Sub(changed).Abs() > clockTick {
+		c.audited = changed
 	}
 	return nil
+}
+
+// look is thorough, and is for every few seconds.
+func (c *census) look() error {
+	c.checking.Lock()
+	defer c.checking.Unlock()
+	if err := c.audit(); err != nil {
+		return err
+	}
+	return c.checkTail(!c.tail.read)
 }
 
 func (c *census) statPinned(path string) (fs.FileInfo, error) {
@@ -154,6 +175,9 @@ func (c *census) audit() error {
 	c.mu.Lock()
 	unlisted := maps.Clone(c.needed)
 	c.mu.Unlock()
+	if err := c.auditManifests(unlisted); err != nil {
+		return err
+	}
 	names, _ := c.List(c.dir) // which only spares a stat for each
 	for _, name := range names {
 		delete(unlisted, name)
@@ -164,6 +188,27 @@ func (c *census) audit() error {
 			return fmt.Errorf("%s: %w", path, ErrGone)
 		}
 	}
+	return nil
+}
+
+// auditManifests demands that each is the same file as before, and no shorter. Pebble only appends to them.
+func (c *census) auditManifests(needed map[string]bool) error {
+	found := map[string]fs.FileInfo{}
+	for name := range needed {
+		if !strings.HasPrefix(name, "MANIFEST-") {
+			continue
+		}
+		path := c.PathJoin(c.dir, name)
+		info, err := c.Stat(path)
+		if err != nil {
+			continue // the audit goes on to look for missing files
+		}
+		if before := c.manifests[name]; before != nil && (inodeOf(info) != inodeOf(before) || info.Size() < before.Size()) {
+			return fmt.Errorf("%s: %w", path, ErrGone)
+		}
+		found[name] = info
+	}
+	c.manifests = found
 	return nil
 }
 

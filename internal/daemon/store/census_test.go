@@ -53,6 +53,41 @@ func TestNothingIsSyncedOnceTheFilesAreGone(t *testing.T) {
 	}
 }
 
+// As with rsync -a and cp -a, each file and the directory get their old times back.
+func TestNothingIsSyncedOnceABackupIsPutBack(t *testing.T) {
+	for name, c := range map[string]struct{ inPlace, midWrite bool }{
+		"Renamed": {}, "InPlace": {inPlace: true}, "InPlaceDuringAWrite": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, backup, then := t.TempDir(), t.TempDir(), time.Now().Add(-time.Hour)
+			s := open(t, dir, nil)
+			promise := func() error {
+				s.Put([]byte("a"), []byte("signed"))
+				return errors.Join(s.Commit(), s.Sync())
+			}
+			must(t, errors.Join(promise(), os.Chtimes(dir, then, then), s.Check()))
+			old, err := os.ReadFile(s.log.path(s.log.segment))
+			must(t, errors.Join(err, promise(), os.Chmod(s.log.path(s.log.segment), 0o640), promise()))
+			to := s.log.path(s.log.segment)
+			if !c.inPlace {
+				to = filepath.Join(backup, "log")
+			}
+			must(t, errors.Join(os.WriteFile(to, old, 0o600), os.Chtimes(to, then, then)))
+			must(t, errors.Join(os.Rename(to, s.log.path(s.log.segment)), os.Chtimes(dir, then, then)))
+			next := promise
+			if s.files.tail.changed = then.Add(-1); c.midWrite { // the kernel's clock may not have ticked since the write
+				s.files.tail.changed, _ = s.files.changed(to)
+				s.files.tail.unread = s.files.tail.last
+				next = func() error { return errors.Join(promise(), s.Check()) }
+			}
+			if err := next(); !errors.Is(err, ErrGone) {
+				t.Errorf("it goes on with %v", err)
+			}
+			_ = s.db.Close() // a failed store leaves that to the end of the process
+		})
+	}
+}
+
 func BenchmarkCheck(b *testing.B) {
 	s, err := Open(filepath.Join(b.TempDir(), "store"), nil)
 	if err != nil {
@@ -60,7 +95,7 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	defer s.Close()
 	for b.Loop() {
-		if err := s.Check(); err != nil {
+		if err := s.files.check(); err != nil {
 			b.Fatal(err)
 		}
 	}

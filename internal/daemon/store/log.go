@@ -26,7 +26,7 @@ const (
 // log is two files, written in turn from their starts. Overwriting is the
 // point: a sync then has only data to write, and no metadata.
 type log struct {
-	fs    vfs.FS
+	fs    *census
 	dir   string
 	epoch epoch
 
@@ -141,27 +141,35 @@ func (l *log) setAside() error {
 // write appends a record and syncs it. The tables hold the turns up to flushed.
 // A full segment goes on growing for as long as the other is needed.
 func (l *log) write(first, last uint64, batch []byte, flushed uint64) error {
+	if err := l.fs.beforeWrite(); err != nil {
+		return err
+	}
 	if l.file == nil || l.size >= segmentBytes && flushed >= l.last[1-l.segment] {
 		if err := l.turnOver(); err != nil {
 			return err
 		}
 	}
+	var end written
 	for blocks := range (record{header{l.epoch, first, last, len(batch)}, batch}).blocks(l.buf) {
 		if _, err := l.file.Write(blocks); err != nil {
 			return err
 		}
 		l.size += len(blocks)
+		end = writtenAt(l.size, blocks)
 	}
 	if l.last[l.segment] = last; l.size >= segmentBytes {
 		l.awaited.Store(l.last[1-l.segment])
 	}
-	return l.file.SyncData()
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	return l.fs.afterWrite(l.file, l.path(l.segment), end)
 }
 
 func (l *log) turnOver() (err error) {
 	if l.file == nil {
 		l.buf = aligned(writeBytes)
-	} else if err := l.file.Close(); err != nil {
+	} else if err := l.close(); err != nil {
 		return err
 	}
 	l.segment, l.size = 1-l.segment, 0
@@ -173,5 +181,6 @@ func (l *log) close() error {
 	if l.file == nil {
 		return nil
 	}
+	l.fs.dropTail()
 	return l.file.Close()
 }

@@ -148,7 +148,7 @@ func (s *Store) recover() (err error) {
 	if s.spill(); s.settle() != nil {
 		return s.Err()
 	}
-	return errors.Join(s.log.setAside(), s.files.pin(s.log.dir, s.log.path(0), s.log.path(1)))
+	return errors.Join(s.log.setAside(), s.files.pin(s.log.dir, s.log.path(0), s.log.path(1)), s.files.look())
 }
 
 func (s *Store) lastTurn() uint64 {
@@ -244,16 +244,20 @@ func (s *Store) Sync() error {
 	s.mu.Unlock()
 	s.fail(s.log.write(s.synced.Load()+1, last, batch.Repr(), s.flushed.Load()))
 	batch.Reset()
-	if s.Check() == nil {
+	if s.Err() == nil {
+		s.fail(s.files.check())
+	}
+	if s.Err() == nil {
 		s.synced.Store(last)
 	}
 	return s.Err()
 }
 
-// Check fails the store with ErrGone if the next start would not find its files. Any goroutine may call it.
+// Check fails the store with ErrGone if the next start would not find its files. It reads the disk.
+// Any goroutine may call it.
 func (s *Store) Check() error {
 	if s.Err() == nil {
-		s.fail(s.files.check())
+		s.fail(s.files.look())
 	}
 	return s.Err()
 }
