@@ -135,8 +135,12 @@ func (q *Query) read(l *sent.Ledger, page *Page) error {
 // It fails with ErrLocked while a client has the directory. After any other error, ask a client.
 func ListRecords(dir string, q Query) (page Page, err error) {
 	err = boltfile.Peek(filepath.Join(dir, stateFile), func(tx *boltfile.Tx) error {
-		if owner := tx.Bucket([]byte(stateBucket)).Get([]byte{tableOwner}); len(owner) == 0 || owner[0] != stateVersion() {
+		state := tx.Bucket([]byte(stateBucket))
+		if owner := state.Get([]byte{tableOwner}); len(owner) == 0 || owner[0] != stateVersion() {
 			return errors.New("the directory has another format")
+		}
+		if state.Get(recordedKey) == nil {
+			return errors.New("the directory's records may be incomplete until a client has opened it")
 		}
 		return sent.With(tx.Store([]byte(sentBucket)), func(l *sent.Ledger) error { return q.read(l, &page) })
 	})

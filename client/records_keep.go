@@ -44,12 +44,10 @@ func (rs *Records) restore() error {
 		return nil
 	}
 	rs.keeping = newKeeping(c)
+	if err := rs.addMissing(now); err != nil {
+		return err
+	}
 	return c.store.view(func(l *sent.Ledger) error {
-		for _, s := range c.sender.pending() {
-			if s.hasRecord() && l.Signed(s.Message.Stream.Recipient, s.Number) == nil {
-				c.store.note(sent.Begin{Record: s.newRecord(), Time: now})
-			}
-		}
 		keep, had := sent.Keep(c.config.Keep), l.Keep()
 		if (sent.Keep{For: cmp.Or(keep.For, had.For), Bytes: cmp.Or(keep.Bytes, had.Bytes)}) != had {
 			c.store.note(sent.Func(func(l *sent.Ledger) { l.SetKeep(keep) }))

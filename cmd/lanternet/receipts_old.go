@@ -34,7 +34,7 @@ type oldNote struct {
 
 // openSent opens the client that has an identity's sent messages, after turning those directories into records.
 func (h *home) openSent(ctx context.Context, name string, config client.Config) (*client.Client, error) {
-	for exists(filepath.Join(config.Dir, oldReceipts)) || exists(filepath.Join(config.Dir, oldRecipients)) {
+	for hasOldLedger(config.Dir) {
 		held := config
 		held.Hold, held.Ended = true, nil
 		c, err := h.openConfig(ctx, name, sendUse, held)
@@ -50,6 +50,10 @@ func (h *home) openSent(ctx context.Context, name string, config client.Config) 
 		}
 	}
 	return h.openConfig(ctx, name, sendUse, config)
+}
+
+func hasOldLedger(dir string) bool {
+	return exists(filepath.Join(dir, oldReceipts)) || exists(filepath.Join(dir, oldRecipients))
 }
 
 func exists(path string) bool {

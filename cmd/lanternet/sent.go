@@ -175,7 +175,7 @@ func (r *sentRun) prepare(f *pflag.FlagSet) error {
 
 // page opens a client only if it must, since that checks all records first.
 func (r *sentRun) page(ctx context.Context) (page client.Page, err error) {
-	if r.config.Keep == (client.Keep{}) {
+	if r.config.Keep == (client.Keep{}) && !hasOldLedger(r.config.Dir) {
 		if !exists(r.config.Dir) {
 			return page, nil
 		}

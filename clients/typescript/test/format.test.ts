@@ -37,6 +37,30 @@ test("a store is migrated once, whichever write a crash comes before", async () 
   }
 });
 
+test("a migration writes no record that is larger than the old ones, and a full store stays as it was", async () => {
+  const old = { owner: "me", ...Object.fromEntries(Array.from({ length: 50 }, (_, i) => [`m-${i}`, "x".repeat(10_000)])) };
+  const steps: Migration[] = [(records) => records.forEach((value, name) => name !== "owner" && records.set(name, value.slice(1)))];
+  const store = await storeOf(old);
+  const withRoomFor = (count: number): Store => ({
+    ...store,
+    async put(name, value) {
+      assert.ok(value.length <= 10_000, `${name} has ${value.length} bytes`);
+      if ((await store.load()).size >= count) throw new Error("the disk is full");
+      await store.put(name, value);
+    },
+  });
+  await assert.rejects(loadMigrated(withRoomFor(70), "me", steps), /the disk is full/);
+  assert.deepEqual(await contents(store), old);
+  assert.deepEqual(await loadMigrated(withRoomFor(200), "me", steps), await store.load());
+  assert.deepEqual([(await store.load()).size, (await store.load()).get("m-49")!.length], [51, 9999]);
+});
+
+test("a migration that an earlier client has committed is finished", async () => {
+  const store = await storeOf({ owner: `1/me\n[["a","31"],["b",null]]`, a: "0", b: "0" });
+  await loadMigrated(store, "me", []);
+  assert.deepEqual(await contents(store), { owner: "1/me", a: "1" });
+});
+
 test("a store of a later format or another owner is refused, and left as it is", async () => {
   const refusals = { "99/anything\nat all": /format 99, and this client reads formats 1 to \d/, you: /another identity/ };
   for (const [owner, message] of Object.entries(refusals)) {
