@@ -90,6 +90,7 @@ func (rs *Records) end(letters []*Sending) {
 		return
 	}
 	c, now := rs.c, time.Now()
+	var run mail.Position
 	for _, s := range letters {
 		if s.err != nil {
 			c.store.note(sent.GiveUp{Letter: s.name(), Reason: s.err, Time: now})
@@ -98,6 +99,9 @@ func (rs *Records) end(letters []*Sending) {
 		change := sent.Deliver{Letter: s.name(), After: s.delivery.Message.After, Proof: s.delivery.Dossier().proof()}
 		if change.Proof.Network = c.config.Network.ID; s.post != nil {
 			change.After = s.post.opening.After
+		}
+		if at := s.delivery.Receipt.Attestation.Position; at != run {
+			run, change.Content = at, new(s.delivery.Message.Content())
 		}
 		c.store.note(change)
 		c.store.checkClock(now)

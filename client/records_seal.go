@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/sent"
+	"github.com/lanternet/lanternet/mail"
 )
 
 // A stamp ends when its anchors retire, unless a revision seals it. Once the receipt's key has expired too, only a
@@ -52,7 +55,52 @@ func (s *stamper) renew(ctx context.Context, n *chain.Network, lapsed []*keptRec
 			due = append(due, d)
 		}
 	}
-	return sealing, s.c.Renew(ctx, due...)
+	if renewing = s.c.Renew(ctx, due...); !errors.Is(renewing, ErrTooLate) {
+		return sealing, renewing
+	}
+	left := slices.DeleteFunc(slices.Clone(lapsed), func(kept *keptReceipt) bool {
+		return !slices.Contains(due, kept.dossier) || !hasExpired(n, kept.dossier)
+	})
+	renewing, n = errors.Join(renewing, s.renewFromAfar(ctx, left)), s.network()
+	if !slices.ContainsFunc(due, func(d *Dossier) bool { return !isWhole(n, d) }) {
+		return sealing, nil
+	}
+	return sealing, renewing
+}
+
+// renewFromAfar renews receipts whose messages their section no longer recounts, by the hashes of later records.
+func (s *stamper) renewFromAfar(ctx context.Context, left []*keptReceipt) error {
+	var receipts []*mail.Receipt
+	err := s.c.Records.view(func(l *sent.Ledger) error {
+		var records []*sent.Record
+		left = slices.DeleteFunc(left, func(kept *keptReceipt) bool {
+			r := l.Get(kept.was.Serial)
+			if r != nil && r.HasProof() {
+				records = append(records, r)
+			}
+			return r == nil || !r.HasProof()
+		})
+		receipts = l.Bridge(records)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var bridged, originals []*Dossier
+	for i, kept := range left {
+		d := *kept.dossier
+		if d.Receipt = receipts[i]; len(d.Receipt.Later) > len(kept.dossier.Receipt.Later) {
+			bridged, originals = append(bridged, &d), append(originals, kept.dossier)
+		}
+	}
+	err = s.c.Renew(ctx, bridged...)
+	n := s.network()
+	for i, d := range bridged {
+		if !hasExpired(n, d) && d.Receipt.Connects(n) == nil {
+			*originals[i] = *d
+		}
+	}
+	return err
 }
 
 // sealedFormer returns the receipt that a record had before its renewal, if the seal has come after all, or else nil.

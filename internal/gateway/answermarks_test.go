@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -112,6 +113,7 @@ func TestAnAcknowledgementWaitsForItsMark(t *testing.T) {
 		if k.awaitMark(letter, ""); time.Since(began) != briefWait { // the keeper is not running yet
 			t.Errorf("a log that is out of reach holds it up for %v", time.Since(began))
 		}
+		knownbug.Expect(t, "WA54", "no mark", knownbug.If(u.marks() == 0, "the answer is acknowledged with no mark"))
 		go k.keepKeys()
 		time.Sleep(time.Minute)
 		letter.Answers[0]++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 )
 
@@ -118,7 +119,7 @@ func TestALogThatIsRolledBackIsWrittenAgain(t *testing.T) {
 }
 
 // The gateway stops before it has written again, so no client of its has noticed. A key that only the lost
-// pages had then looks new, which is a limit: see docs/limits.md. All other keys must still be refused.
+// pages had then looks new, if the journal is lost too. All other keys must still be refused.
 func TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages(t *testing.T) {
 	withUser(t, LeastMailbox, func(u *user) {
 		u.use("early")
@@ -127,8 +128,10 @@ func TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages(t *testin
 		u.restart()
 		u.use("next")
 		u.restart()
-		for key, lost := range map[string]bool{"early": false, "late": true, "next": false} {
-			if _, stage := u.log.keys.Get(key); (stage == keylog.Free) != lost {
+		_, stage := u.log.keys.Get("late")
+		knownbug.Expect(t, "LO74", "is free", knownbug.If(stage == keylog.Free, "the key of the lost page is free"))
+		for _, key := range []string{"early", "next"} {
+			if _, stage := u.log.keys.Get(key); stage == keylog.Free {
 				t.Errorf("the key %s has the stage %d", key, stage)
 			}
 		}

@@ -86,9 +86,9 @@ func TestAGatewayMendsReceiptsThatHaveNoGoodStamp(t *testing.T) {
 	busy.start()
 	_, err := busy.proves("last", bob)
 	l.check(err)
-	// No section can prove the first any more, which is a limit: see docs/limits.md. The key stays delivered.
-	if _, err = busy.proves(numbers(1)[0], bob); err == nil {
-		t.Error("a receipt that has expired without a good stamp passes for proof")
+	// No section recounts the first any more, so the gateway's own records lead from there to the last.
+	if by, err := busy.proves(numbers(1)[0], bob); err != nil || by.IsZero() {
+		t.Errorf("the receipt behind 301 messages is dated %v: %v", by, err)
 	}
 	busy.fetch(http.StatusOK, "GET", "/v1/messages/"+numbers(1)[0], "", nil)
 }

@@ -1,6 +1,6 @@
-# GS1. A busy gateway's receipts are lost if they get no stamp for five hours
+# GS1. A gateway's receipt is lost if it gets no stamp for five hours, and over 1,024 messages follow it
 
-State: limit. [A later attempt](../impossible.md#a-section-cannot-remember-everything) found no cure either.
+State: open.
 
 **Found by.** The fixing of [LO14](LO14.md).
 
@@ -16,6 +16,8 @@ A section keeps only a stream's last 256 hashes, and a receipt has room for 1,02
 We also had the 200 wait up to 5 s for the stamp ([patch](../gateway-state-stamps.patch)). The anchors stamp once a second under load, so each POST then took about two seconds on loopback.
 `two gateways share their keys` went from 19 s to 141 s, of the 180 that it is allowed. The wait also cannot cover anchors that are down, since mail must flow without them.
 
-**Test.** `TestAGatewayMendsReceiptsThatHaveNoGoodStamp` demands the renewal, and that behind 300 later messages the key stays delivered and `verify` rejects its file. `TestApplications/a_gateway_stamps_its_receipts_as_it_stops` demands a stamp before a stop, and at the start after a kill.
+**Test.** `TestAGatewayMendsReceiptsThatHaveNoGoodStamp` demands the renewal, also behind 300 later messages. `TestApplications/a_gateway_stamps_its_receipts_as_it_stops` demands a stamp before a stop, and at the start after a kill.
 
 **Cost.** The gateway's journal has format 6, since a renewed receipt keeps its own hashes.
+
+**Since then.** The gateway's own records lead to the section's last hashes ([LX24](LX24.md)). What is left: a receipt file has room for 1,024 hashes, and the records lack those of deleted keys and of a file's earlier parts. `TestAReceiptIsBridgedToTheEndOfItsStream` is expected to fail for the first.

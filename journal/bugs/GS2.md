@@ -1,6 +1,6 @@
-# GS2. A gateway's 202 can become 422 or 404
+# GS2. A gateway's 202 became 422 or 404 without a warning
 
-State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must-answer) found no cure either.
+State: fixed.
 
 **Found by.** A reading of the manual, which admitted it.
 
@@ -13,3 +13,5 @@ State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must
 **Test.** `TestA202ForAUsedKeyBecomesARefusalAndSendsNothing`, in `internal/gateway`.
 
 **Limit.** A restored gateway, or a second copy, can answer 202 for a key that was deleted or used for other content, and later 404 or 422. It sends nothing under that key.
+
+**Since then.** A gateway that can reach its log reads it first, and any other such 202 says `unchecked` ([WX25](WX25.md)).

@@ -1,6 +1,6 @@
 # LO74. A rollback of its key log can make a gateway send a key twice
 
-State: limit. [A later attempt](../impossible.md#every-witness-has-forgotten) found no cure either.
+State: open.
 
 **Found by.** An independent test of the gateway, on real processes.
 
@@ -16,3 +16,5 @@ The journal still knows them, and a call about a delivered key puts that one bac
 **Test.** `TestALogThatIsRolledBackIsWrittenAgain`. The case above was run again on real processes, but takes five minutes and is not in CI. `TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages` shows the limit.
 
 **Cost.** A reading of the log.
+
+**Since then.** Each start writes back all that the journal has ([WX22](WX22.md)). What is left is a gateway that neither writes nor restarts between the rollback and the loss of its state. Refusing unknown keys after a `RestoredError` was not built: that error ends after two hours, and would stop a new gateway meanwhile.

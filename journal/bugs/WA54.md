@@ -1,6 +1,6 @@
-# WA54. A restored gateway denies an answer that its program took, if that could not be marked in its key log
+# WA54. A restored gateway denies an answer that its program took while the key log was out of reach
 
-State: limit. It is fixed but for answers whose mark could not be written, as [a gateway that is cut off](../impossible.md#the-program-is-cut-off-and-must-answer) cannot.
+State: open.
 
 **Found by.** The sweep of restores for [LO60](LO60.md).
 
@@ -23,3 +23,5 @@ So a copy can still give 204 while the mark is unwritten: if the log is full or 
 **Test.** `TestApplications/a_gateway_knows_of_replies_that_its_lost_state_had`, `TestAnAnswersMarkLastsAsLongAsItsKey`, `TestAnswersToNoKeyTakeBoundedRoomInTheLog`, `TestAnAcknowledgementWaitsForItsMark`.
 
 **Cost.** About 23 bytes for each answer, in a page that answers share. A post that follows an answer at once can wait behind that page. Answers to no key share a round trip to a quorum, and a 204 takes one more.
+
+**Since then.** A full log takes marks ([WX26](WX26.md)). What is left is an answer that is acknowledged while the log cannot be written, if the state is lost before it can. `TestAnAcknowledgementWaitsForItsMark` is expected to fail for that.

@@ -1,6 +1,6 @@
 # WA56. A gateway that is cut off or busy can give the receipt of a key that another copy has deleted
 
-State: limit. [A later attempt](../impossible.md#the-program-is-cut-off-and-must-answer) found no cure either.
+State: fixed.
 
 **Found by.** Restoring a test's former demand, for [KN15](KN15.md).
 
@@ -20,3 +20,5 @@ But a gateway that is cut off would then give no receipt or receipt file at all,
 **Test.** `TestApplications/either_gateway_answers_for_a_key` demands the 404 of real gateways, and `TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted` of each call. `TestAGatewayThatIsCutOffGivesAReceiptUntilItHearsOfTheDeletion` shows the limit.
 
 **Cost.** Such a call takes a round trip to a quorum, and waits behind a write of the log. Calls at once, and a batch's keys, share a reading. The first calls of an outage take 5 s.
+
+**Since then.** Such an answer says `unchecked` ([WX27](WX27.md)).

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/dossier"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // A Change is what a driver does to the ledger, in the commit that has the same turn's records.
@@ -72,6 +73,8 @@ type Deliver struct {
 	Letter
 	After mail.Position // of the message before its first part
 	Proof *dossier.Dossier
+	// Content is the content hash of the receipt's own message. The first letter of a run gives it, for Bridge.
+	Content *quorum.Hash
 }
 
 // Apply implements Change.
@@ -81,7 +84,9 @@ func (c Deliver) Apply(l *Ledger) {
 		if r.Opening != nil {
 			r.Opening.After = c.After
 		}
-		l.SetProof(r, c.Proof)
+		if l.SetProof(r, c.Proof); c.Content != nil {
+			l.lengthenRun(r, c.Proof.Receipt, *c.Content)
+		}
 		l.Enqueue(r, ToStamp)
 	})
 }
