@@ -73,7 +73,7 @@ An idea that only narrows a limit was not built, since it adds a mechanism and l
 
 ## The program is cut off, and must answer
 
-**[GS2](bugs/GS2.md) and [WA56](bugs/WA56.md).** Another copy of a gateway has used or deleted a key, or has not.
+**[GS2](bugs/GS2.md) and [WA56](bugs/WA56.md).** Another copy of a gateway has used or deleted a key, or has not. The answer now [says that it is unchecked](unread-key-log.md).
 
 | Idea | Why it fails |
 |---|---|

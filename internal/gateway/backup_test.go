@@ -117,7 +117,7 @@ func TestASavedFileGoesOnFromEitherCopyOfItsContent(t *testing.T) {
 	}
 }
 
-// The gateway is cut off, and another copy has used the key. That is a limit: see docs/limits.md.
+// The gateway is cut off, and another copy has used the key. So its 202 is unchecked.
 func TestA202ForAUsedKeyBecomesARefusalAndSendsNothing(t *testing.T) {
 	g := open(t, offline(t))
 	g.expect(t, http.StatusAccepted, "POST", "other")

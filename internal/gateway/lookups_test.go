@@ -42,7 +42,7 @@ func TestNoCallGivesTheReceiptOfAKeyThatAnotherCopyHasDeleted(t *testing.T) {
 }
 
 // Another copy has deleted the key, and no reading ends until the gateway is let through.
-// Until then it gives the receipt, of which it may have the only copy. That is a limit: see docs/limits.md.
+// Until then it gives the receipt, of which it may have the only copy. It calls that unchecked.
 func TestAGatewayThatIsCutOffGivesAReceiptUntilItHearsOfTheDeletion(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for a reading")

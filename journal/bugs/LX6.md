@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** The audit follows the directory's ctime, and is made at each 10 s look too. It demands that no manifest has shrunk. The log's last block is read back before a write if the file has changed since the last one, and at each look that follows a write. The rule is that of [LX7](LX7.md): before a program confirms more, its file must hold what it last wrote.
 
-A copy in place that falls wholly within one write, or that is made while an idle node has written nothing, is noticed by the next look at the latest.
+A copy in place that falls wholly within one write is noticed only by the next look, and only if the backup is from before the last.
 
 **Test.** `TestNothingIsSyncedOnceABackupIsPutBack`.
 

@@ -11,6 +11,9 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 ## Lost mail and wrong answers
 
 - [KN13](KN13.md): Without `--lines`, `send` takes the death of a pipe's writer for the end of its message. (`TestOpenBugs/KN13`)
+- [LO74](LO74.md): A gateway sends a key again if a restore takes it from the key log, and the state is lost before the gateway next writes or starts. (`TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages`)
+- [GS1](GS1.md): A gateway's receipt stops being proof if it gets no stamp for five hours, and over 1,024 messages follow it. (`TestAReceiptIsBridgedToTheEndOfItsStream`)
+- [WA54](WA54.md): A copy of a gateway denies an answer that the original's program took while the key log was out of reach. (`TestAnAcknowledgementWaitsForItsMark`)
 
 ## Limits that can lose mail or answer wrongly
 
@@ -21,11 +24,6 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [LM6](LM6.md)
 - [KN10](KN10.md)
 - [KN8](KN8.md)
-- [LO74](LO74.md)
-- [GS1](GS1.md)
-- [GS2](GS2.md)
-- [WA56](WA56.md)
-- [WA54](WA54.md)
 - [LM5](LM5.md)
 - [WA43](WA43.md)
 
