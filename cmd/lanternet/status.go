@@ -57,6 +57,8 @@ type statusReport struct {
 	StoredBytes    int64         `json:"stored_bytes"`
 	Room           call.Room     `json:"room"`
 	Counters       call.Counters `json:"counters"`
+
+	bare bool
 }
 
 func (a *app) statusCommand() *cobra.Command {
@@ -103,7 +105,7 @@ func (a *app) statusCommand() *cobra.Command {
 			if status.Unconfirmed {
 				hint = "bring back a quorum of any neighbouring section, or ask the anchors' operators for `lanternet rescue`"
 			}
-			if status.Stalled > 0 {
+			if status.Stalled > 0 && status.Room.Refusal == "" {
 				hint = doctor.StalledHint
 			}
 			return fail(exitUnhealthy, fmt.Errorf("the node is not ready"), "%s", hint)
@@ -130,7 +132,7 @@ func describe(s *call.Status, now time.Time) *statusReport {
 		Revision: s.Revision.Number, RevisionExpiry: s.Revision.Expires,
 		TicketExpiry: s.Admission.Expires, Awaits: s.Admission.Awaits, Wait: s.Admission.Wait.Seconds(),
 		Members: len(s.Census.Members), Reserves: len(s.Census.Reserves), Neighbours: []string{}, Forks: len(s.Forks),
-		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Room: s.Room, Counters: s.Counters,
+		Held: s.Held, OldestHeld: s.OldestHeld.Seconds(), StoredBytes: s.Bytes, Room: s.Room, Counters: s.Counters, bare: s.Bare(),
 	}
 	if i := slices.IndexFunc(s.Census.Members, func(n chain.Node) bool { return n.Key == s.Leader }); i >= 0 {
 		r.Leader = formatContact(s.Members()[i].Contact)
@@ -222,6 +224,12 @@ func awaited(s *call.Status) string {
 
 func warnings(s *call.Status, now time.Time) []string {
 	list := []string{}
+	if s.Room.Refusal != "" {
+		list = append(list, "mail is refused: "+s.Room.Refusal)
+	}
+	if s.Bare() {
+		return list
+	}
 	if headcount := s.Headcount(); s.Down > 0 && (!headcount.Short() || s.Stage == call.Expired) {
 		list = append(list, "some members do not answer: "+headcount.String())
 	}
@@ -235,9 +243,6 @@ func warnings(s *call.Status, now time.Time) []string {
 	for _, anchor := range s.AwaitedAnchors {
 		list = append(list, "this anchor has restarted, and issues no tickets until it hears from another anchor, "+
 			"or is started --without "+formatAwaited(anchor, s.Ref.Generation))
-	}
-	if s.Room.Refusal != "" {
-		list = append(list, "mail is refused: "+s.Room.Refusal)
 	}
 	if s.OldestHeld > heldTooLong {
 		list = append(list, fmt.Sprintf("%s held without a receipt, the oldest for %s", count(s.Held, "message"), span(s.OldestHeld)))
@@ -272,6 +277,9 @@ func (r *statusReport) write(w io.Writer, now time.Time) {
 	fmt.Fprintln(w, r.Verdict)
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(w, "warning:", warning)
+	}
+	if r.bare {
+		return
 	}
 	for _, member := range r.WaitsFor {
 		fmt.Fprintf(w, "  waits for   %s\n", member)

@@ -37,7 +37,7 @@ func Ask(ctx context.Context, transport http.RoundTripper, urls []string) Report
 	reports := Reports{}
 	var mu sync.Mutex
 	each(ctx, urls, func(ctx context.Context, url string) {
-		if status, err := api.NewRemote(transport, url).Status(ctx); err == nil {
+		if status, err := api.NewRemote(transport, url).Status(ctx); err == nil && !status.Bare() {
 			mu.Lock()
 			defer mu.Unlock()
 			reports[url] = status

@@ -66,9 +66,9 @@ func Examine(ctx context.Context, config node.Config, urls []string) ([]Finding,
 	witnesses = slices.DeleteFunc(witnesses, func(w chain.Contact) bool { return w.Key == c.status.Node.Key || w.API == "" })
 
 	checks := []check{
-		func(context.Context) Finding { return key(config.Dir, config.Network) },
-		func(context.Context) Finding { return space(string(config.Dir), config.DiskBytes-c.status.Bytes) },
-		func(context.Context) Finding { return syncs(string(config.Dir)) },
+		onDisk("key", func() Finding { return key(config.Dir, config.Network) }),
+		onDisk("space", func() Finding { return space(string(config.Dir), config.DiskBytes-c.status.Bytes) }),
+		onDisk("sync", func() Finding { return syncs(string(config.Dir), c.status.Stalled) }),
 		func(ctx context.Context) Finding {
 			return clock(offsets(ctx, c.guarded.web, witnesses), config.Network.Params.Skew)
 		},
@@ -78,12 +78,29 @@ func Examine(ctx context.Context, config node.Config, urls []string) ([]Finding,
 		unchecked := Finding{"inbound", Warning, "not checked, as " + absent.Error(), absentHint}
 		return append(runAll(ctx, checks...), unchecked), nil
 	}
+	if c.status.Bare() {
+		return append(runAll(ctx, checks...), c.section(ctx)), nil
+	}
 	return runAll(ctx, append(checks, c.inbound, c.api, c.section)...), nil
 }
 
 const absentHint = "start the node, and run this again with the node's flags"
 
 type check func(context.Context) Finding
+
+// onDisk fails a check that has not ended with its context, since a call to a stalled disk cannot be cancelled.
+func onDisk(name string, examine func() Finding) check {
+	return func(ctx context.Context) Finding {
+		found := make(chan Finding, 1)
+		go func() { found <- examine() }()
+		select {
+		case finding := <-found:
+			return finding
+		case <-ctx.Done():
+			return Finding{name, Failed, fmt.Sprintf("the disk has stalled: the check did not end in %v", timeout), StalledHint}
+		}
+	}
+}
 
 func runAll(ctx context.Context, checks ...check) []Finding {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -131,7 +148,11 @@ func space(dir string, toCap int64) Finding {
 	return Finding{"space", OK, detail, ""}
 }
 
-func syncs(dir string) Finding {
+// syncs does not write to a disk that the node has found stalled. The kernel would keep the process until the write ended.
+func syncs(dir string, stalled time.Duration) Finding {
+	if stalled > 0 {
+		return Finding{"sync", Failed, fmt.Sprintf("the node has waited %v for the disk", stalled.Round(time.Second)), StalledHint}
+	}
 	took, err := timeSyncs(dir)
 	if err != nil {
 		return Finding{"sync", Failed, err.Error(), "the node must be able to write to " + dir}

@@ -188,6 +188,9 @@ func (c *caller) api(ctx context.Context) Finding {
 
 // section gives the node's own count of its section, and dials each other member where the census lists it.
 func (c *caller) section(ctx context.Context) Finding {
+	if c.status.Stalled > 0 {
+		return Finding{"section", Failed, "the node counts as down, since its disk has stalled", StalledHint}
+	}
 	if _, admitted := c.listed(); !admitted {
 		return Finding{"section", Warning, "not checked, as no section has admitted the node yet", ""}
 	}
@@ -212,8 +215,6 @@ func (c *caller) section(ctx context.Context) Finding {
 		detail += "; no answer at " + strings.Join(silent, ", ")
 	}
 	switch {
-	case c.status.Stalled > 0:
-		return Finding{"section", Failed, "the node counts as down, since its disk has stalled", StalledHint}
 	case count.Short():
 		return Finding{"section", Failed, detail, "unless this machine is cut off, the section takes nothing new until enough members are back at those addresses"}
 	case c.status.Room.Refusal != "":

@@ -32,7 +32,7 @@ type Node interface {
 
 // Handler serves /livez, /readyz, /metrics and /debug/pprof/.
 //
-// A node is live if its protocol takes turns, and ready once it has its place, has caught
+// A node is live if its protocol takes turns or waits for the disk, and ready once it has its place, has caught
 // up, hears a quorum of its section, and that has room for mail.
 // Restarting a node that is live but not ready only sets it back.
 func Handler(node Node) http.Handler {
@@ -65,7 +65,7 @@ func health(node api.Backend, good func(*call.Status) bool) http.HandlerFunc {
 
 func summary(s *call.Status) string {
 	if s.Stalled > 0 {
-		return "its disk has stalled"
+		return strings.TrimSuffix("its disk has stalled; "+s.Room.Refusal, "; ")
 	}
 	if _, placed := s.Census.Find(s.Node.Key); !placed {
 		return string(s.Stage)

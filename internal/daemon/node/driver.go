@@ -52,7 +52,8 @@ type driver struct {
 	unkept   atomic.Pointer[uint64] // that one, until it is
 
 	slowSync    atomic.Int64 // the duration of one that the machine has yet to hear of
-	watch       syncWatch
+	watch       syncWatch    // of the goroutine that syncs
+	blocked     syncWatch    // of the goroutine that takes turns
 	utilization utilization
 }
 
@@ -120,7 +121,7 @@ func (d *driver) turns(ctx context.Context, alarm *alarm) error {
 		runtime.Gosched() // lets the other readers that woke with this one add to the turn
 		inputs = d.next(inputs)
 		effects := d.watchedTurn(inputs)
-		if d.disk.Commit() != nil || d.checkPromises(effects) != nil {
+		if d.blocked.time(d.disk.Commit) != nil || d.checkPromises(effects) != nil {
 			return d.disk.Err()
 		}
 		if slices.ContainsFunc(inputs, saysFull) {
@@ -296,10 +297,13 @@ func (d *driver) awaitDisk(ctx context.Context) {
 		if !behind {
 			return
 		}
-		select {
-		case <-d.tookSync:
-		case <-ctx.Done():
-		}
+		_ = d.blocked.time(func() error {
+			select {
+			case <-d.tookSync:
+			case <-ctx.Done():
+			}
+			return nil
+		})
 	}
 }
 

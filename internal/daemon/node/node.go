@@ -105,10 +105,22 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	reserve := store.NewReserve(ctx, config.Dir.reserve(), config.Seams.FS, config.Log)
+	d := newDriver(secret.Public(), nil)
+	defer d.inbox.close()
+	d.guard.Called = config.Seams.Called
+	d.file, d.reserve = newNetworkFile(config.Dir, config.Network, config.Log), reserve
+	// Opening the store can wait for room, and the operator must be told so meanwhile.
+	front := &backend{driver: d}
+	front.gate = newGate(config.Bandwidth, front.Traffic, time.Now())
+	if config.API != nil {
+		defer serveHTTP(d.guard.Listener(secured(rawio.ForClients.Listener(config.API), config.TLS)), d.guard.Forwarding(front, secret, front), config.Log)()
+	}
+	defer serveHTTP(rawio.ForPeers.Listener(config.Admin), admin.Handler(front), config.Log)()
 	disk, err := store.Open(config.Dir.store(), reserve.FS())
 	if err != nil {
 		return err
 	}
+	d.disk = disk
 	defer func() { err = cmp.Or(disk.Close(), err) }()
 	// The store is locked, so no other node is using the directory.
 	if err := config.Dir.remove(config.Dir.departureFile()); err != nil {
@@ -118,10 +130,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	d := newDriver(secret.Public(), disk)
-	defer d.inbox.close()
-	d.guard.Called = config.Seams.Called
-	d.file, d.reserve = newNetworkFile(config.Dir, config.Network, config.Log), reserve
 	d.attained = config.Dir.attained(config.Network)
 	newMachine := func(now time.Time, wary bool) (core.Machine, error) {
 		told := config.core(secret, anchor, found)
@@ -147,12 +155,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	d.sender, d.peers = config.Seams.Sender(peers), peers
 	d.inbox.peers.Store(peers)
-	front := &backend{d.file, d.calls, peers, newGate(config.Bandwidth, peers.Stats, time.Now())}
 	if config.API != nil {
-		defer serveHTTP(d.guard.Listener(secured(rawio.ForClients.Listener(config.API), config.TLS)), d.guard.Forwarding(front, secret, front), config.Log)()
 		defer serveHTTP(d.guard.Listener(peers.Tunnels()), d.guard.Forwarded(front, secret), config.Log)()
 	}
-	defer serveHTTP(rawio.ForPeers.Listener(config.Admin), admin.Handler(front), config.Log)()
 	config.Log.Info("node started", "key", secret.Public(), "network", config.Network.Name, "endpoint", found.Endpoint, "api", found.API)
 	defer finder.follow(ctx, found, func(to core.Moved) { d.inbox.put(to) })()
 	defer watchDisk(disk, reserve, config.Log, d.inbox.put)()

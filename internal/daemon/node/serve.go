@@ -12,30 +12,42 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/transport"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/mail"
 )
 
-// backend is the node as its API and its operator see it.
+// backend is the node as its API and its operator see it. It serves before the store has opened, and so before there are peers.
 type backend struct {
-	file  *networkFile
-	calls *calls
-	peers *transport.Transport
-	gate  *gate
+	driver *driver
+	gate   *gate
 }
 
-func (b *backend) Network() *chain.Network  { return b.file.current.Load() }
-func (b *backend) Traffic() transport.Stats { return b.peers.Stats() }
-func (b *backend) OverBandwidth() bool      { return !b.gate.open(time.Now()) }
+func (b *backend) Network() *chain.Network { return b.driver.file.current.Load() }
+func (b *backend) OverBandwidth() bool     { return !b.gate.open(time.Now()) }
+
+func (b *backend) Traffic() (stats transport.Stats) {
+	if peers := b.driver.inbox.peers.Load(); peers != nil {
+		stats = peers.Stats()
+	}
+	return stats
+}
 
 func (b *backend) Tunnel(ctx context.Context, to chain.Contact) (net.Conn, error) {
-	return b.peers.Tunnel(ctx, to)
+	peers := b.driver.inbox.peers.Load()
+	if peers == nil {
+		return nil, mail.ErrUnavailable
+	}
+	return peers.Tunnel(ctx, to)
 }
 
 func (b *backend) Call(ctx context.Context, request call.Request) api.Call {
-	if send, ok := request.(call.Send); ok {
-		send.Capped = b.OverBandwidth()
-		request = send
+	switch r := request.(type) {
+	case call.Inspect:
+		return b.driver.inspect(ctx)
+	case call.Send:
+		r.Capped = b.OverBandwidth()
+		request = r
 	}
-	return b.calls.start(ctx, request)
+	return b.driver.calls.start(ctx, request)
 }
 
 // serveHTTP serves on a listener, if there is one, until stop is called.

@@ -16,12 +16,15 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/transport"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 func TestAPIWithAndWithoutTLS(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil) // for its certificate
 	defer issuer.Close()
 	network, secure := testNetwork(t, "test"), &tls.Config{Certificates: issuer.TLS.Certificates}
+	d := newDriver(quorum.PublicKey{}, nil)
+	d.file = newNetworkFile("", network, nil)
 	for _, remote := range []bool{false, true} {
 		listener, err := rawio.Listen("127.0.0.1:0")
 		must(t, err)
@@ -29,7 +32,7 @@ func TestAPIWithAndWithoutTLS(t *testing.T) {
 		if remote {
 			inner = farListener{listener, func(*farConn) {}}
 		}
-		t.Cleanup(serveHTTP(guard.Listener(secured(inner, secure)), guard.Handler(&backend{file: newNetworkFile("", network, nil), calls: newCalls(newInbox())}), slog.New(slog.DiscardHandler)))
+		t.Cleanup(serveHTTP(guard.Listener(secured(inner, secure)), guard.Handler(&backend{driver: d}), slog.New(slog.DiscardHandler)))
 
 		silent, err := net.Dial("tcp", address) // which must hold up nobody
 		must(t, err)
@@ -109,11 +112,11 @@ func (farConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 
 
 func TestOverBandwidthOnlySendersAreRefused(t *testing.T) {
 	flood := func() transport.Stats { return transport.Stats{Sent: 1 << 30} }
-	b := &backend{calls: newCalls(newInbox()), gate: newGate(Rate{1, time.Hour}, flood, time.Now())}
+	b := &backend{driver: newDriver(quorum.PublicKey{}, nil), gate: newGate(Rate{1, time.Hour}, flood, time.Now())}
 	b.Call(t.Context(), call.Read{})
 	b.Call(t.Context(), call.Receipt{})
 	b.Call(t.Context(), call.Send{})
-	inputs := b.calls.inbox.take(nil)
+	inputs := b.driver.inbox.take(nil)
 	if len(inputs) != 3 || !inputs[2].(core.Call).Request.(call.Send).Capped {
 		t.Errorf("the protocol is given %+v", inputs)
 	}

@@ -35,6 +35,16 @@ func (w *syncWatch) time(sync func() error) error {
 	return err
 }
 
+// lasted returns how long the sync has taken so far, or zero.
+func (w *syncWatch) lasted() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.began.IsZero() {
+		return 0
+	}
+	return time.Since(w.began)
+}
+
 // stalled returns how long the sync has taken so far if that is too long, and otherwise zero.
 func (w *syncWatch) stalled() time.Duration {
 	w.mu.Lock()

@@ -46,6 +46,7 @@ type Reserve struct {
 
 	written atomic.Int64
 	changed chan struct{}
+	waiting atomic.Pointer[time.Time] // since when a write has waited for room, or nil
 }
 
 // NewReserve takes as much of a reserve as there is room for, in dir. No write waits beyond the end of ctx. A nil fs is the real one.
@@ -125,6 +126,14 @@ func (r *Reserve) draw(leave int) bool {
 	return len(pieces) > leave && r.fs.Remove(r.fs.PathJoin(r.dir, slices.Max(pieces))) == nil
 }
 
+// Waited returns how long a write has been waiting for room, or zero if none is.
+func (r *Reserve) Waited() time.Duration {
+	if since := r.waiting.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 // Insist repeats a write beside the store for as long as it fails for lack of room.
 func (r *Reserve) Insist(write func() error) error { return r.insist(false, write) }
 
@@ -143,7 +152,9 @@ func (r *Reserve) insist(compaction bool, step func() error) error {
 				return errPutOff
 			}
 		case !r.draw(0):
+			r.waiting.CompareAndSwap(nil, new(time.Now()))
 			if !waited {
+				defer r.waiting.Store(nil)
 				r.log.Error("the disk and the node's reserve are full, so it signs nothing until there is room", "err", err)
 			}
 			waited = true

@@ -381,7 +381,7 @@ type Status struct {
 	Bytes      int64 // of the messages on disk
 	Boxes      int   // the outboxes and inboxes on disk, with or without messages
 	Room       Room
-	// Stalled is how long the disk has been over one sync, if the node acts as down for that.
+	// Stalled is how long the disk has been over one sync or write, if the node acts as down for that.
 	Stalled time.Duration
 	// Leader is the member to which the node passes its clients' mail.
 	Leader quorum.PublicKey

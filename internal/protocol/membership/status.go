@@ -54,7 +54,7 @@ func (m *Membership) checkingVotes() bool {
 func (m *Membership) Lacks() call.Lack {
 	switch t := m.term; {
 	case !m.atlas.Settled():
-	case !t.Synced():
+	case !t.Synced() || m.repair.Refilling():
 		return call.LacksMail
 	case !t.Distant && !m.trust.Rooted(t.Ref):
 		return call.LacksHistory

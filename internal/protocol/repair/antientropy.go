@@ -31,12 +31,39 @@ type antiEntropy struct {
 	lastNudge  time.Time
 	nudgePause time.Duration
 	deferred   int // turns, since the last survey
+	room       room
+}
+
+// room says whether the node's disk has made it miss mail.
+type room uint8
+
+const (
+	roomKept room = iota
+	roomLacking
+	roomRegained // The node has yet to copy what it missed.
+)
+
+// noteDisk starts a survey once a disk that was full has room again.
+func (a *antiEntropy) noteDisk(full bool) {
+	switch {
+	case full:
+		a.room = roomLacking
+	case a.room == roomLacking:
+		a.room = roomRegained
+		a.start(1)
+	case a.room == roomRegained && (a.survey.Complete() || !a.atlas.Settled() || !a.follows()):
+		a.room = roomKept
+	}
 }
 
 // rest ends the survey in the background, and schedules the next, with one random member.
 func (a *antiEntropy) rest() {
 	a.surveys.Stop(a.survey)
 	a.survey = nil
+	if a.room == roomRegained {
+		a.env.Set(&a.timer, beat, func() { a.start(1) })
+		return
+	}
 	a.env.Set(&a.timer, a.env.Jitter(backgroundEvery), func() {
 		switch {
 		case a.env.Loaded():
@@ -75,6 +102,9 @@ func (a *antiEntropy) start(need int) {
 	if !a.based() || !a.atlas.Settled() || !a.follows() {
 		a.rest()
 		return
+	}
+	if roster := a.atlas.Own().Roster; a.room == roomRegained {
+		need = min(roster.Witnesses(), len(roster)-1)
 	}
 	limit := backgroundFor
 	if need == 1 {

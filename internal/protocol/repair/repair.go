@@ -138,13 +138,17 @@ func (r *Repair) Ended() bool { return r.ended }
 
 // Flush reports whether some copy or survey has ended since the last call.
 func (r *Repair) Flush() bool {
-	if !r.ended {
-		return false
+	ended := r.ended
+	if ended {
+		r.Surveys.countAll()
+		r.ended = false
 	}
-	r.Surveys.countAll()
-	r.ended = false
-	return true
+	r.antiEntropy.noteDisk(r.States.DiskFull())
+	return ended
 }
+
+// Refilling reports whether the node has yet to copy the mail that it missed while its disk was full.
+func (r *Repair) Refilling() bool { return r.antiEntropy.room == roomRegained }
 
 // Fetch answers a peer.
 func (r *Repair) Fetch(from quorum.PublicKey, m *peer.Fetch) {
