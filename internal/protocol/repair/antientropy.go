@@ -51,8 +51,10 @@ func (a *antiEntropy) noteDisk(full bool) {
 	case a.room == roomLacking:
 		a.room = roomRegained
 		a.start(1)
-	case a.room == roomRegained && (a.survey.Complete() || !a.atlas.Settled() || !a.follows()):
-		a.room = roomKept
+	case a.room == roomRegained:
+		if following := a.atlas.Settled() && a.follows(); !following || a.survey.Complete() {
+			a.room = roomKept
+		}
 	}
 }
 
