@@ -203,6 +203,7 @@ func (n *Node) Wipe() {
 func (n *Node) replaceDisk(store *dedup.Memory) {
 	n.learnFrom(store)
 	n.disk, n.forgot, n.restored, n.replaced = &disk{Memory: store}, n.w.now, true, true
+	n.everReplaced = true
 }
 
 // Move gives a node a new endpoint, or one that it had before. If it is running,

@@ -75,6 +75,7 @@ func (r *reading) hear(result clientcore.Result) {
 		r.app.input(clientcore.Next{Task: &r.task})
 	case clientcore.Finished:
 		if _, restored := errors.AsType[*clientcore.RestoredError](result.Err); restored {
+			r.checkRestore()
 			result.Err = nil // A quorum has nothing more, and is held to that all the same.
 		}
 		if result.Err == nil {
@@ -84,6 +85,18 @@ func (r *reading) hear(result clientcore.Result) {
 			r.done(result.Err)
 		}
 	}
+}
+
+// checkRestore checks that over half of some key at the reader's address have had old or empty disks, or are hostile.
+func (r *reading) checkRestore() {
+	w := r.app.w
+	for _, e := range w.ledger.keys {
+		restored := w.ledger.count(e.Key, func(n *Node) bool { return n.everReplaced || n.hostile })
+		if e.Prefix.Contains(r.app.Address) && restored > len(e.Roster)/2 {
+			return
+		}
+	}
+	w.fail(Durable, "a drain of %v was told of a restore, though no majority of its section has had one", r.app)
 }
 
 // checkComplete checks that a complete drain has brought all that had a receipt when it began, and is not acknowledged.

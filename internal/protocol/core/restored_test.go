@@ -2,10 +2,13 @@ package core_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/genesis"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -437,4 +440,87 @@ func TestRetainedMailIsBoundedAndOnlyForItsSection(t *testing.T) {
 	if w.run(2*w.Params.Renewal + time.Minute); retainedBy(source) > 0 {
 		t.Error("the source still retains the mail")
 	}
+}
+
+// witnessesNoRestore counts the members at which a drain is complete, and has no word of a restore.
+func (w *network) witnessesNoRestore(members []*node) (count int) {
+	ids := map[*node]call.ID{}
+	members = slices.DeleteFunc(members, func(n *node) bool { return n.machine == nil })
+	for _, n := range members {
+		ids[n] = w.call(n, call.Read{Pass: mail.NewPass(w.Network, application("recipient", 3), n.Key, w.now)})
+	}
+	w.run(0)
+	for _, n := range members {
+		denies := func(event call.Event) bool {
+			end, ok := event.(call.CaughtUp)
+			return ok && end.Serving != (chain.Ref{}) && end.Restored.IsZero()
+		}
+		if slices.ContainsFunc(w.events[ids[n]], denies) {
+			count++
+		}
+		w.turn(n, core.Call{ID: ids[n], Request: call.Hangup{}})
+	}
+	return count
+}
+
+// Each history restores a whole section, starts all nodes at random moments, and may then restart some or merge.
+func TestNoHistoryHidesARestore(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, register := rand.New(rand.NewPCG(seed, 0)), seed%3 == 0
+			w := newAlteredNetwork(t, 1, func(config *genesis.Config) {
+				config.Register, config.Nodes[0].Anchor, config.Nodes[seats].Anchor = register, false, true
+			})
+			w.run(time.Minute)
+			near, restored := w.nodes[:seats], w.nodes[seats:]
+			var backups []*kv.Memory
+			for _, n := range restored {
+				backups = append(backups, n.store.Clone())
+			}
+			w.run(time.Minute)
+			for i, n := range restored {
+				n.machine, n.store = nil, backups[i]
+			}
+			var off []*node
+			if register {
+				stop(near)
+				w.now, off = w.now.Add(w.Params.Lifetime), near
+			}
+			watch := func(seconds int) {
+				t.Helper()
+				for range seconds {
+					w.run(time.Second)
+					if w.witnessesNoRestore(w.fellowsOf(restored[0])) > 0 {
+						t.Fatalf("a member of %v denies the restore", w.status(restored[0]).Ref)
+					}
+				}
+			}
+			for _, n := range slices.Concat(restored, off) {
+				w.start(n)
+				watch(random.IntN(2) * random.IntN(12))
+			}
+			watch(20)
+			if seed%2 == 0 {
+				w.turn(restored[2], core.Leave{})
+				w.turn(restored[3], core.Leave{})
+				if watch(60); w.status(restored[0]).Ref.Prefix.Len() > 0 {
+					t.Fatal("the section has not merged")
+				}
+			}
+			w.start(w.fellowsOf(restored[0])[0])
+			watch(20)
+			w.run(time.Second) // for a new pass
+			if _, end := w.drainToEnd(restored[0]); end == nil || end.Restored.IsZero() {
+				t.Errorf("in the end a drain ends with %+v", end)
+			}
+		})
+	}
+}
+
+// fellowsOf returns the members of a node's section.
+func (w *network) fellowsOf(member *node) []*node {
+	roster := w.status(member).Key.Roster
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !roster.Has(n.Key) })
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/passes"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
+	"github.com/lanternet/lanternet/internal/protocol/restore"
 	"github.com/lanternet/lanternet/internal/protocol/round"
 	"github.com/lanternet/lanternet/internal/protocol/space"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -28,17 +29,18 @@ import (
 
 // Parts are the lower layers of a node that the message path uses.
 type Parts struct {
-	Env     *env.Env
-	Atlas   *atlas.Atlas
-	Leaders *leader.Leaders
-	Relay   *relay.Relay
-	Trust   *trust.Trust
-	Repair  *repair.Repair
-	Rounds  *round.Rounds
-	Ledger  *stream.Ledger
-	Book    *allowance.Book
-	Space   *space.Accounts
-	Passes  *passes.Register
+	Env      *env.Env
+	Atlas    *atlas.Atlas
+	Leaders  *leader.Leaders
+	Relay    *relay.Relay
+	Trust    *trust.Trust
+	Repair   *repair.Repair
+	Rounds   *round.Rounds
+	Ledger   *stream.Ledger
+	Book     *allowance.Book
+	Space    *space.Accounts
+	Passes   *passes.Register
+	Restores *restore.Record
 }
 
 // Member is a node as its outbox, inbox and mailbox see it. The three share one Member.
@@ -46,8 +48,6 @@ type Member struct {
 	Parts
 	// Refilling says that the inbox is fetching mail that a restore has lost, so the mailbox completes no drain.
 	Refilling bool
-	// Restored is when the latest refill began, or zero.
-	Restored time.Time
 	// Undrained is the work that waits for the end of a drain.
 	Undrained env.Waitlist
 
@@ -80,6 +80,9 @@ func (d *Member) Serves(a address.Address) error {
 	}
 	return nil
 }
+
+// Whole reports whether the node may tell a reader that it lacks no mail but what a known restore has lost for good.
+func (d *Member) Whole() bool { return !d.Refilling && !d.Restores.InDoubt() }
 
 // Paused reports whether a handover may be holding up rounds, or has only just stopped doing so.
 func (d *Member) Paused() bool {

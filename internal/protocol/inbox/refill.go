@@ -56,9 +56,6 @@ type Refill struct {
 // refillKey holds when a refill began, until it ends. After a restart nothing else would show the restore.
 var refillKey = kv.Key(kv.Self, []byte("refilling since"))
 
-// restoredKey holds the same, and outlasts the refill. Readers are told of a restore even if no more mail comes back.
-var restoredKey = kv.Key(kv.Self, []byte("restored at"))
-
 // refillSource is a section, and the pass over one of its logs.
 type refillSource struct {
 	prefix   address.Prefix
@@ -89,7 +86,6 @@ func (f *Refill) Start() {
 	}
 	f.started, f.began = true, chain.Millis(f.Env.Now)
 	f.Env.Store.Put(refillKey, wire.Encode(wire.Func(f.codeBegan)))
-	f.Env.Store.Put(restoredKey, wire.Encode(wire.Func(f.codeBegan)))
 	f.resume()
 }
 
@@ -97,7 +93,6 @@ func (f *Refill) codeBegan(c *wire.Coder) { c.Time(&f.began) }
 
 // resume takes up the saved refill from its beginning, if there is one.
 func (f *Refill) resume() {
-	kv.Load(f.Env.Store, restoredKey, wire.Func(func(c *wire.Coder) { c.Time(&f.Restored) }))
 	if saved := kv.Load(f.Env.Store, refillKey, wire.Func(f.codeBegan)); saved {
 		f.queued, f.asked, f.resting = []*refillSource{{}}, nil, nil
 		f.paused = f.Env.Now

@@ -109,7 +109,7 @@ func (mb *Mailbox) Read(id call.ID, request call.Read) {
 	}
 	r := &reader{id: id, host: mb.Env.Cause.Host, device: request.Device, salvage: request.Salvage, listing: stream.Listing{Recipient: recipient}, boxes: map[stream.Slot]*unread{}}
 	r.grant, r.early = request.Pass.Grant, mb.Atlas.Witnessing()
-	if own, serving := mb.Atlas.Serving(); serving && !mb.Refilling {
+	if own, serving := mb.Atlas.Serving(); serving && mb.Whole() {
 		r.serving = own.Ref
 	}
 	r.seen = slices.SortedFunc(slices.Values(request.Seen), call.Cursor.Compare)
@@ -326,7 +326,8 @@ func (mb *Mailbox) attend(r *reader) {
 	}
 	if !behind && !r.caughtUp {
 		r.caughtUp = true
-		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Restored: mb.recentRestore(), Withheld: r.withheld}, false)
+		restored := mb.Restores.Latest(r.listing.Recipient.Prefix(address.MaxLen))
+		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Restored: restored, Withheld: r.withheld}, false)
 	}
 	switch {
 	case len(r.due) > 0 && (!behind || r.salvage || mb.witnessing < maxWitnessing):
@@ -334,14 +335,6 @@ func (mb *Mailbox) attend(r *reader) {
 	case len(r.due) > 0 || !r.listing.Done():
 		mb.awaitTurn(r)
 	}
-}
-
-// recentRestore returns what a CaughtUp says of a restore.
-func (mb *Mailbox) recentRestore() time.Time {
-	if mb.Restored.IsZero() || mb.Env.Now.Sub(mb.Restored).Abs() >= call.RestoredFor(mb.Env.Net) {
-		return time.Time{}
-	}
-	return mb.Restored
 }
 
 // awaitTurn has a reader wait for its turn. In a section without a quorum the queue

@@ -176,7 +176,7 @@ func (s *Statements) AskStatement(from quorum.PublicKey, m *peer.AskStatement) {
 	}
 	statement := &answer.Statement
 	statement.Time = chain.Millis(s.Env.Now)
-	if own, serving := s.Atlas.Serving(); serving && !s.Refilling {
+	if own, serving := s.Atlas.Serving(); serving && s.Whole() {
 		statement.Serving = own.Ref
 	}
 	root, _ := s.tree(m.Subscriptions, answer.Empty)

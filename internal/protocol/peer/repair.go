@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
 	"github.com/lanternet/lanternet/internal/protocol/merkle"
@@ -81,12 +82,24 @@ func (m *Contents) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Link)
 }
 
+// Doubt is what a member cannot vouch for to one that has restarted.
+type Doubt uint8
+
+const (
+	// NoDoubt vouches for the key and for the disks.
+	NoDoubt Doubt = iota
+	// KeyInDoubt has restarted, and has yet to hear from outside its section that its key is the latest.
+	KeyInDoubt
+	// RestoreInDoubt vouches for the key, but knows of a recent restore or has yet to rule one out.
+	RestoreInDoubt
+)
+
 // Condition is what a member says of itself with its tree, so that the asker knows what that is worth.
 type Condition struct {
 	Unsure    bool // it has restarted, and has not caught up since
 	Forgot    bool // it knows that its disk was an old or an empty one
 	Away      bool // and that it has another place now, and so casts no ballots
-	Unchecked bool // it has restarted, and has yet to hear from outside its section that its key is the latest
+	Doubt     Doubt
 	Requested bool // it has asked to close the key
 	Sealed    bool
 	Decided   bool   // it knows the key's successor
@@ -100,7 +113,7 @@ func (m *Condition) Code(c *wire.Coder) {
 	c.Bool(&m.Unsure)
 	c.Bool(&m.Forgot)
 	c.Bool(&m.Away)
-	c.Bool(&m.Unchecked)
+	wire.Small(c, &m.Doubt, RestoreInDoubt)
 	c.Bool(&m.Requested)
 	c.Bool(&m.Sealed)
 	c.Bool(&m.Decided)
@@ -142,6 +155,27 @@ func (m *Deposit) Code(c *wire.Coder) { (*Marked)(m).Code(c) }
 
 // CheckKey is a restarted member's question about its own section. Any Deposit of that member's precedes the Tell.
 type CheckKey struct{ Ask }
+
+// Restore says that mail under a prefix may be missing, since a restore from backups was found at some time.
+type Restore struct {
+	Prefix address.Prefix
+	At     time.Time
+}
+
+// Code implements the canonical encoding.
+func (m *Restore) Code(c *wire.Coder) {
+	m.Prefix.Code(c)
+	c.Time(&m.At)
+}
+
+// MaxRestores bounds the notices that a node holds. It takes a merge to add one within a section.
+const MaxRestores = 16
+
+// Restored is a member's notices of recent restores in its section.
+type Restored struct{ Notices []Restore }
+
+// Code implements the canonical encoding.
+func (m *Restored) Code(c *wire.Coder) { wire.List(c, &m.Notices, MaxRestores) }
 
 // Bequest offers the mail of a member that sat under one key, and has been evicted, to a member of a later one.
 // If Taken is set, it says that all the unread mail in that tree is on the sender's disk, and will be in its report.

@@ -38,7 +38,7 @@ func (c *CatchUp) start(clears func(unheard quorum.Seats, vouchers int) bool) {
 		c.repair.Fence.Retire()
 	}
 	c.survey = c.repair.Surveys.CatchUp(need, restarted, func(s *repair.Survey) bool {
-		cleared := !restarted || clears(c.sort(s, c.ownCondition(), never).unheard, c.checked(s))
+		cleared := !restarted || clears(c.sort(s, c.ownCondition(), never).unheard, c.vouchers(s).key)
 		return cleared && !c.quorumMayHide(s, c.ownCondition(), never)
 	})
 }
@@ -108,14 +108,20 @@ func (d doubtful) hideQuorum(members quorum.Roster, fresh bool) bool {
 	return d.unheard.Len()+max(min(hostile+unsure, minority), d.rolledBack.Len()) >= members.Quorum()
 }
 
-// checked counts the members that have said that they have passed the KeyCheck.
-func (c *CatchUp) checked(s *repair.Survey) (count int) {
+// vouchers counts the members that have passed the KeyCheck, and those of them that have also ruled out a restore.
+type vouchers struct{ key, disks int }
+
+func (c *CatchUp) vouchers(s *repair.Survey) (v vouchers) {
 	for _, member := range c.term.Roster {
-		if said, heard := s.Heard(member); heard && !said.Unchecked {
-			count++
+		said, heard := s.Heard(member)
+		if heard && said.Doubt != peer.KeyInDoubt {
+			v.key++
+		}
+		if heard && said.Doubt == peer.NoDoubt {
+			v.disks++
 		}
 	}
-	return count
+	return v
 }
 
 // Awaited returns the members that keep a node in some condition from catching up: those that it has not heard or,

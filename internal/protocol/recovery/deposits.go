@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/restore"
 	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -23,9 +24,10 @@ type Deposits struct {
 	env      *env.Env
 	atlas    *atlas.Atlas
 	counters *Counters
+	restores *restore.Record
 
 	restored bool
-	heard    []quorum.PublicKey // the keepers that have returned a counter, until the KeyCheck has passed
+	heard    []quorum.PublicKey // the keepers that have returned a counter, until the KeyCheck has ended
 }
 
 // Restored reports whether a keeper has shown a counter that the node's disk has never had.
@@ -53,8 +55,10 @@ func (d *Deposits) Receive(from quorum.PublicKey, m *peer.Deposit) {
 
 func (d *Deposits) check(keeper quorum.PublicKey, shown *peer.Mark) {
 	c := d.counters
-	if lacked := shown.At > c.started || c.gaps.contain(shown.At); lacked && c.outdates(shown, 0) {
+	lacked := shown.At > c.started || c.gaps.contain(shown.At)
+	if lacked && !d.restored && c.outdates(shown, 0) {
 		d.restored = true
+		d.restores.Found()
 	}
 	if !c.gaps.checked && d.neighbour(keeper) && !slices.Contains(d.heard, keeper) {
 		d.heard = append(d.heard, keeper)

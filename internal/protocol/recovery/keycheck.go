@@ -32,6 +32,10 @@ const lateStartWait = 4 * time.Second
 // No timer ends the wait for a neighbour. If a keeper shows that the disk is an old one, the neighbours' word counts
 // only once the node has caught up with all the members. A network's only member first waits for a founderCall.
 //
+// Passing does not rule out a restore: the vouchers may have been restored too, and a new key may have been made from
+// old disks. So the check ends only once the keepers have been heard, or over a third of the members have ruled that
+// out. Until then the node goes on asking, and completes no drain unless an operator has told it to go on.
+//
 // A neighbour's members answer as soon as they run, so sections that restart together do not wait for each other.
 // Each member starts with a different neighbour, so between them they ask all.
 type KeyCheck struct {
@@ -65,6 +69,20 @@ func (c *KeyCheck) Passed() bool { return c.passed || !c.Atlas.Live(c.Atlas.Own(
 // Unconfirmed reports whether the node has waited for a neighbour's quorum since StrandedAfter ago, or longer.
 func (c *KeyCheck) Unconfirmed() bool { return c.warned && !c.Passed() && !c.answered() }
 
+// ended reports whether the node has passed, and has found a restore or ruled one out.
+func (c *KeyCheck) ended() bool { return c.deposits.counters.gaps.checked }
+
+// doubt returns what the node cannot vouch for.
+func (c *KeyCheck) doubt() peer.Doubt {
+	switch {
+	case !c.passed:
+		return peer.KeyInDoubt
+	case !c.ended() || !c.deposits.restores.Latest(c.Atlas.Own().Prefix).IsZero():
+		return peer.RestoreInDoubt
+	}
+	return peer.NoDoubt
+}
+
 // clears reports whether a node may catch up without some members, if so many others have passed the check.
 func (c *KeyCheck) clears(unheard quorum.Seats, vouchers int) bool {
 	if c.Passed() || vouchers >= c.Term.Roster.Witnesses() || c.overruled() {
@@ -88,11 +106,11 @@ func (c *KeyCheck) prepare() {
 	})
 }
 
-// caughtUp is for a node that has caught up. Vouchers is how many of the members have passed the check.
-func (c *KeyCheck) caughtUp(vouchers int) {
-	c.passed = c.passed || vouchers >= c.Term.Roster.Witnesses()
-	if c.passed {
-		c.deposits.counters.gaps.noteChecked()
+// caughtUp is for a node that has caught up.
+func (c *KeyCheck) caughtUp(v vouchers) {
+	c.passed = c.passed || v.key >= c.Term.Roster.Witnesses()
+	if c.ended() || v.disks >= c.Term.Roster.Witnesses() {
+		c.end()
 		return
 	}
 	c.turnToKey()
@@ -104,6 +122,7 @@ func (c *KeyCheck) turnToKey() {
 	own := c.Atlas.Own()
 	if c.began.IsZero() {
 		c.began, c.turn = c.Env.Now, max(own.Roster.Seat(c.Env.Self.Key), 0)
+		c.deposits.restores.Doubt(c.began)
 	}
 	if c.key != own.Ref {
 		c.question = question{key: own.Ref, agreeing: map[quorum.PublicKey]bool{}}
@@ -113,18 +132,21 @@ func (c *KeyCheck) turnToKey() {
 // ask ends the check if it can, and otherwise asks the keepers and the next neighbour.
 func (c *KeyCheck) ask() {
 	own, neighbours := c.Atlas.Own(), c.Atlas.Neighbours()
-	if c.passed || own.Ref != c.key {
+	if c.ended() || own.Ref != c.key {
 		return // it begins again under the new key
 	}
 	if c.id == 0 {
 		c.id = c.Env.Rand.Uint64()
 	}
 	renewed := c.deposits.counters.outlived || own.Birth.After(c.began.Add(c.Env.Net.Params.Skew))
-	if c.confirmed() || c.overruled() || renewed {
-		c.pass()
+	if c.overruled() {
+		c.deposits.restores.Doubt(time.Time{})
+	}
+	c.conclude(c.confirmed() || c.overruled() || renewed)
+	if c.ended() {
 		return
 	}
-	if c.Passed() {
+	if !c.passed && c.Passed() {
 		c.wake()
 	}
 	if !c.warned && c.Env.Now.Sub(c.began) >= StrandedAfter && !c.answered() {
@@ -157,10 +179,30 @@ func (c *KeyCheck) toAsk(neighbour *atlas.Section, all bool) (members []chain.Co
 	return members
 }
 
-func (c *KeyCheck) pass() {
-	c.passed = true
+// conclude passes the node if it may pass, and ends the check once there is nothing more to learn.
+func (c *KeyCheck) conclude(passes bool) {
+	news := passes && !c.passed
+	c.passed = c.passed || passes
+	if c.passed && (c.deposits.Restored() || c.keepersHeard()) {
+		c.end()
+	}
+	if news {
+		c.wake()
+	}
+}
+
+func (c *KeyCheck) end() {
 	c.deposits.counters.gaps.noteChecked()
-	c.wake()
+	c.deposits.restores.Doubt(time.Time{})
+}
+
+// keepersHeard reports whether all keepers have answered, or have had their time since a neighbour's quorum has.
+// One that is down must not hold up the section.
+func (c *KeyCheck) keepersHeard() bool {
+	silent := slices.ContainsFunc(c.Atlas.Neighbours(), func(n atlas.Section) bool {
+		return len(n.Members) == 0 || len(c.toAsk(&n, false)) > 0
+	})
+	return !silent || c.answered() && c.Env.Now.Sub(c.heard).Abs() >= c.Env.Timeout()
 }
 
 func (c *KeyCheck) wake() {
@@ -183,10 +225,7 @@ func (c *KeyCheck) confirmed() bool {
 	if c.synced {
 		return c.answered()
 	}
-	restored := c.deposits.Restored()
-	silent := slices.ContainsFunc(neighbours, func(n atlas.Section) bool { return len(c.toAsk(&n, false)) > 0 })
-	keepersHeard := !silent || c.Env.Now.Sub(c.heard).Abs() >= c.Env.Timeout() // one that is down must not hold up the section
-	return c.answered() && keepersHeard && !restored
+	return c.answered() && c.keepersHeard() && !c.deposits.Restored()
 }
 
 // answered reports whether a quorum of one neighbour's members knows no later key.
@@ -213,7 +252,7 @@ func (c *KeyCheck) awaitsCall() bool {
 
 // Tell takes a neighbour's answer.
 func (c *KeyCheck) Tell(from quorum.PublicKey, answer *peer.Tell) {
-	if c.passed || answer.ID != c.id || c.Atlas.Own().Ref != c.key {
+	if c.ended() || answer.ID != c.id || c.Atlas.Own().Ref != c.key {
 		return
 	}
 	if c.id == 0 || !c.deposits.neighbour(from) {
@@ -227,7 +266,5 @@ func (c *KeyCheck) Tell(from quorum.PublicKey, answer *peer.Tell) {
 		c.heard = c.Env.Now
 	}
 	c.agreeing[from] = true
-	if c.confirmed() {
-		c.pass()
-	}
+	c.conclude(c.confirmed())
 }

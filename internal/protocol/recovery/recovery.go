@@ -23,6 +23,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/health"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
+	"github.com/lanternet/lanternet/internal/protocol/restore"
 	"github.com/lanternet/lanternet/internal/protocol/term"
 	"github.com/lanternet/lanternet/internal/protocol/trust"
 	"github.com/lanternet/lanternet/quorum"
@@ -42,6 +43,7 @@ type Recovery struct {
 	KeyCheck  *KeyCheck
 	Rollback  *Rollback
 	Renewals  *Renewals
+	Restores  *restore.Record
 
 	env        *env.Env
 	atlas      *atlas.Atlas
@@ -57,10 +59,11 @@ func New(p term.Parts, disk *Disk, counters *Counters, detector *health.Detector
 	if disk.fresh {
 		counters.gaps.noteChecked()
 	}
-	deposits := &Deposits{env: p.Env, atlas: p.Atlas, counters: counters}
+	restores := restore.Open(p.Env, p.Atlas)
+	deposits := &Deposits{env: p.Env, atlas: p.Atlas, counters: counters, restores: restores}
 	catchUp := &CatchUp{env: p.Env, repair: p.Repair, term: p.Term, disk: disk}
 	return &Recovery{
-		Disk: disk, Counters: counters, Deposits: deposits,
+		Disk: disk, Counters: counters, Deposits: deposits, Restores: restores,
 		CatchUp:   catchUp,
 		VoteCheck: &VoteCheck{env: p.Env, atlas: p.Atlas, repair: p.Repair, term: p.Term, disk: disk, health: detector},
 		KeyCheck:  &KeyCheck{Parts: p, disk: disk, deposits: deposits, catchUp: catchUp, passed: disk.fresh},
@@ -88,6 +91,7 @@ func (r *Recovery) Begin() {
 func (r *Recovery) Follow(peers []chain.Node) {
 	r.Counters.Follow(peers)
 	r.Deposits.prune()
+	r.Restores.Tell()
 	r.Renewals.peers.Follow(peers)
 }
 
@@ -113,7 +117,7 @@ func (r *Recovery) CaughtUp() {
 	d, decided := r.Disk, func(c peer.Condition) bool { return c.Decided }
 	d.current = d.current || d.fresh || !r.CatchUp.quorumMayHide(r.CatchUp.survey, r.Condition(), decided)
 
-	r.KeyCheck.caughtUp(r.CatchUp.checked(r.CatchUp.survey))
+	r.KeyCheck.caughtUp(r.CatchUp.vouchers(r.CatchUp.survey))
 }
 
 // CheckVotes starts the VoteCheck at a member that has just caught up after a restart.
@@ -147,7 +151,7 @@ func (r *Recovery) Attained() *uint64 { return r.attainment.update(r.term, r.sta
 func (r *Recovery) Condition() peer.Condition {
 	t, s := r.term, r.standing
 	c := peer.Condition{
-		Unsure: !r.Disk.Verified() || r.VoteCheck.Pending(), Forgot: s.RolledBack, Unchecked: !r.KeyCheck.passed,
+		Unsure: !r.Disk.Verified() || r.VoteCheck.Pending(), Forgot: s.RolledBack, Doubt: r.KeyCheck.doubt(),
 		Requested: s.Requested, Sealed: s.Frozen != nil,
 	}
 	// The operator's word is for one catching up, and not for all that the named members may sign later.
@@ -194,7 +198,7 @@ func (r *Recovery) Disown(from quorum.PublicKey, compare *peer.Compare) bool {
 	if mayKnow && !r.forks.Excludes(from, compare.Key) {
 		return false
 	}
-	away := peer.Condition{Unsure: true, Forgot: true, Away: true, Unchecked: true}
+	away := peer.Condition{Unsure: true, Forgot: true, Away: true, Doubt: peer.KeyInDoubt}
 	r.env.Send(chain.Contact{Key: from}, &peer.Contents{Session: compare.Session, Condition: away})
 	return true
 }

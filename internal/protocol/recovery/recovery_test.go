@@ -35,7 +35,7 @@ func TestOnlyTheDriverCanVouchForADisk(t *testing.T) {
 	n := termtest.Nodes(t, 0, 4)[0]
 	for _, intact := range []bool{true, false} {
 		r := start(n, intact)
-		if c := r.Condition(); r.Sure() != intact || c.Unsure == intact || c.Unchecked == intact || c.Forgot {
+		if c := r.Condition(); r.Sure() != intact || c.Unsure == intact || (c.Doubt == peer.KeyInDoubt) == intact || c.Forgot {
 			t.Errorf("intact: %v, sure: %v, and it says %+v", intact, r.Sure(), c)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/passes"
 	"github.com/lanternet/lanternet/internal/protocol/relay"
 	"github.com/lanternet/lanternet/internal/protocol/repair"
+	"github.com/lanternet/lanternet/internal/protocol/restore"
 	"github.com/lanternet/lanternet/internal/protocol/round"
 	"github.com/lanternet/lanternet/internal/protocol/space"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -56,7 +57,7 @@ func newNode(t testing.TB, port atlastest.Node) *Node {
 	e, a := port.Env, port.Atlas
 	p := delivery.Parts{
 		Env: e, Atlas: a, Leaders: leader.New(e, a), Ledger: stream.Open(e.Net, e.Store),
-		Book: allowance.New(e.Self.Key, Limits.Waiting()), Passes: passes.Open(e),
+		Book: allowance.New(e.Self.Key, Limits.Waiting()), Passes: passes.Open(e), Restores: restore.Open(e, a),
 	}
 	p.Space, p.Relay = space.Open(p.Ledger, Limits), relay.New(e, a, p.Leaders)
 	p.Trust = trust.New(e, a, p.Relay, directory.Open(e, a, nil), nil)
