@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/wire"
@@ -23,6 +24,16 @@ func (n *Network) Register() (number uint64) {
 		number = uint64(i + 1)
 	}
 	return number
+}
+
+// Current reports whether a key with some register need not be rebound. After rival revisions, nodes may differ on
+// the first revision that has kept it, so any number will do from which on the anchors have been the same.
+func (n *Network) Current(register uint64) bool {
+	latest := n.Latest()
+	if !latest.Register || register == 0 || register > latest.Number {
+		return !latest.Register && register == 0
+	}
+	return !slices.ContainsFunc(n.revisions[register-1:], func(r Revision) bool { return !r.SameAnchors(latest) })
 }
 
 // Registrar returns the terms of the anchors that keep a key's register, and the ID of those terms. That is the last
@@ -51,9 +62,10 @@ func (n *Network) Bound(now time.Time, key *Key) bool {
 	return registrar != nil || key.Register > n.Latest().Number
 }
 
-// registerOf returns the revision that a key names, if n has it and it keeps a register.
+// registerOf returns the revision that a key names, if n has it. That revision need not keep a register itself: the
+// key's members may have had a rival that does, and only these anchors can then unbind the key.
 func (n *Network) registerOf(key *Key) *Terms {
-	if key.Register == 0 || key.Register > n.Latest().Number || !n.revisions[key.Register-1].Register {
+	if key.Register == 0 || key.Register > n.Latest().Number {
 		return nil
 	}
 	return &n.revisions[key.Register-1].Terms

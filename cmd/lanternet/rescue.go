@@ -100,7 +100,7 @@ func (a *app) rescueCommand() *cobra.Command {
 }
 
 func (r *rescueRun) run(ctx context.Context) (err error) {
-	r.network, err = node.ReadNetwork(cmp.Or(r.networkFile, node.Dir(r.dir).NetworkFile()))
+	r.network, err = r.readNetwork()
 	if err != nil {
 		return fail(exitUsage, err, "name an anchor's data directory with --dir")
 	}
@@ -140,6 +140,10 @@ func (r *rescueRun) run(ctx context.Context) (err error) {
 		return r.stand(ctx, nodes, taken, awaited)
 	}
 	return cmp.Or(r.verdict(results), r.checkAnchors(taken))
+}
+
+func (r *rescueRun) readNetwork() (*chain.Network, error) {
+	return node.ReadNetwork(cmp.Or(r.networkFile, node.Dir(r.dir).NetworkFile()))
 }
 
 // diagnose shows the operator each stopped section.

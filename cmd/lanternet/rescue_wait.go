@@ -43,6 +43,12 @@ func (r *rescueRun) stand(ctx context.Context, nodes survey.Remote, taken *surve
 func (r *rescueRun) surveyAgain(ctx context.Context, nodes survey.Remote, until time.Time) (*survey.Survey, error) {
 	for {
 		nodes.Pause(ctx, survey.PollEvery(r.network))
+		// The node writes each revision to its file. One that cannot be read now may be readable next time.
+		if revised, err := r.readNetwork(); err != nil {
+			r.progress("%v", err)
+		} else if revised.ID == r.network.ID {
+			r.network, nodes.Network = revised, revised
+		}
 		r.surveyed = time.Now()
 		taken, err := survey.Take(ctx, r.network, nodes, r.url)
 		switch {

@@ -187,10 +187,19 @@ func (a *app) networkReviseCommand() *cobra.Command {
 			if err != nil {
 				return fail(exitUsage, err, "see `lanternet network revise --help`")
 			}
-			if err := a.seal(cmd.Context(), seals, network, &r.Terms); err != nil {
+			up, err := a.seal(cmd.Context(), seals, network, &r.Terms)
+			if err != nil {
 				return err
 			}
 			old := network.Latest()
+			if overlap > 0 && strandsKeys(old, &r.Terms, up) {
+				const why = "too few anchors answer to keep the register, and no section can make a key until they retire"
+				if cmd.Flags().Changed("overlap") {
+					return fail(exitUnreachable, errors.New(why), "start them, or leave --overlap out")
+				}
+				a.progress(why + ", so they retire at once")
+				overlap, r.Retires = 0, chain.Millis(now)
+			}
 			renewal := r.SameAnchors(old) && slices.Equal(r.Admission, old.Admission)
 			switch {
 			case renewal && !cmd.Flags().Changed("overlap"):
@@ -211,6 +220,11 @@ func (a *app) networkReviseCommand() *cobra.Command {
 	f.DurationVar(&overlap, "overlap", defaultOverlap, "how long the present anchors' checkpoints still count; 0 if their keys are stolen")
 	f.IntVar(&leastWire, "least-wire", 0, "the oldest wire `format` with which a node may join (default: as it is)")
 	return cmd
+}
+
+// strandsKeys reports whether keys would stay bound to anchors that a revision replaces, and of which too few are up.
+func strandsKeys(old, next *chain.Terms, up int) bool {
+	return old.Register && !next.SameAnchors(old) && up < old.Threshold
 }
 
 // describeRevision shows all that a signature would stand for. The draft may have come from anyone, so its text is quoted.

@@ -141,22 +141,21 @@ func (s *sealing) register(cmd *cobra.Command) {
 }
 
 // seal puts the heads of the anchors' logs in a draft. A draft that keeps
-// the anchors can do without, since the next revision then seals the same stamps.
-func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft *chain.Terms) error {
+// the anchors can do without, since the next revision then seals the same stamps. It returns how many anchors answer.
+func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft *chain.Terms) (up int, err error) {
 	var reports stamplog.Reports
 	var newest *chain.Network
-	var err error
 	if s.file == "" {
 		reports, err = stamplog.Ask(ctx, network, network.Latest().Anchors)
 		newest = reports.Newest(ctx, network)
 	} else if reports, newest, err = readReports(network, s.file); err != nil {
-		return fail(exitUsage, fmt.Errorf("%s: %w", s.file, err), "make it with `lanternet network stamps --save FILE`")
+		return 0, fail(exitUsage, fmt.Errorf("%s: %w", s.file, err), "make it with `lanternet network stamps --save FILE`")
 	}
 	if err != nil {
 		a.progress("%v", err)
 	}
 	if stamplog.Follows(newest, network) { // the draft would be a rival
-		return errOldNetworkFile()
+		return 0, errOldNetworkFile()
 	}
 	var short int
 	draft.Logs, short = reports.Heads(network, time.Now())
@@ -166,11 +165,16 @@ func (a *app) seal(ctx context.Context, s sealing, network *chain.Network, draft
 		a.progress("too few anchors answer, so some stamps stay unsealed until the next revision")
 	case !s.abandon:
 		const text = "sealing every stamp takes the whole logs of %s, and unsealed receipt files end with their anchors"
-		return fail(exitUnreachable, fmt.Errorf(text, count(short, "more anchor")),
+		return 0, fail(exitUnreachable, fmt.Errorf(text, count(short, "more anchor")),
 			"start all anchors, and wait until `lanternet network stamps` exits with 0; "+
 				"give --stamps on a machine that is offline, or --abandon-stamps if they are lost for good")
 	}
-	return nil
+	for _, anchor := range network.Latest().Anchors {
+		if reports.Of(anchor) != nil {
+			up++
+		}
+	}
+	return up, nil
 }
 
 // readReports returns the reports in a reportsFile, and its network, or the given network if the file has none.

@@ -358,7 +358,7 @@ function checkSigners(network: Network, parent: Key, link: Link): void {
 /** Checks that the anchors of a key's register have entered a link. That too outlasts their revision. */
 function checkEntry(network: Network, parent: Key, link: Link): void {
   const terms = network.revisions.find(({ number }) => number === parent.register);
-  must(terms?.register, "a link is entered, but its key is in no known register");
+  must(terms, "a link is entered, but its key is in no known register");
   const signed = digest(network.id, "register-entry", Hash, linkDigest(network, link));
   checkCertificate(link.certificate, terms.anchors.map(({ signer }) => signer), signed, terms.threshold);
 }

@@ -22,7 +22,7 @@ func registers() []mutant {
 		anchors("TestAnAnchorVotesForNoRival"), "the anchors have signed",
 	}, {
 		"register: an anchor serves a key that a later one has overtaken", keeper + "book.go",
-		"r.Parent.Generation >= key.Generation && ", "false && ",
+		"notBefore(&r.Parent, than) && ", "false && ",
 		anchors("TestLeakedSecretsReviveNoKey"), "signed rivals",
 	}, {
 		"register: an anchor copies nothing after a start", keeper + "copier.go",
@@ -88,6 +88,10 @@ func registers() []mutant {
 		"register: an anchor votes before the others can show an entry", keeper + "hearing.go",
 		"h.env.Now.Sub(h.opened) >= inquiry", "true",
 		anchors("TimeToShowAnEntry"), "signed a rival",
+	}, {
+		"register: restored anchors refound a key beside one that was away", keeper + "hearing.go",
+		".Before(made)", ".Before(made) || true",
+		anchors("TestRestoredAnchors"), "a second refounding",
 	}, {
 		"register: anyone may ask for a refounding in a member's name", keeper + "stall.go",
 		"!word.Says(n, entry.Stalled, s.key.Ref.ID, now)", "false",

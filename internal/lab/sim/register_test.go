@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/lab/attack"
+	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	register "github.com/lanternet/lanternet/internal/protocol/register/entry"
@@ -284,6 +285,25 @@ func TestARevisionChangesTheRegister(t *testing.T) {
 		s.survivesANight()
 		s.finishUnaided(0)
 	})
+	for name, cure := range map[string]bool{"OnByARivalAndTheCure": true, "OnByARivalAlone": false} {
+		t.Run(name, func(t *testing.T) {
+			s := network(t, false)
+			misled, rival := s.ordinary("11"), s.draft(func(t *chain.Terms) { t.Register = true })
+			cut := s.Partition(misled...)
+			s.rivals = append(s.rivals, must(s.Network.Revise(&rival)))
+			for _, n := range misled {
+				n.answer(call.Revise{Revisions: []chain.Revision{rival}})
+			}
+			publish(s.World, s.nodes[0], func(*chain.Terms) {})
+			s.Run(10 * time.Second)
+			cut.Heal()
+			s.Await("a bound key", s.Network.Params.Lifetime, func() bool { return s.key("11").Register > 0 })
+			publish(s.World, s.nodes[0], func(t *chain.Terms) { t.Register = cure })
+			s.Run(s.Network.Params.Lifetime + time.Minute)
+			s.exchange(Deadline)
+			s.finishUnaided(0)
+		})
+	}
 	t.Run("Off", func(t *testing.T) {
 		s := network(t, true)
 		publish(s.World, s.nodes[20], func(t *chain.Terms) { t.Register = false })

@@ -48,6 +48,29 @@ func TestAnEarlyOrderForksNoKey(t *testing.T) {
 			s.finish()
 		})
 	}
+	// Five of seven could make a key without the two, so the two cannot vouch for the time after the drafting.
+	attempt(t, "TooFewSurviveToVouch", func(t *testing.T) {
+		s := smallStricken(t)
+		victim := s.victim()
+		crashAll(s.ordinary(victim)[:5])
+		s.staysStopped(2 * time.Minute)
+		key, early := s.key(victim), s.order(map[survey.Cause]int{survey.NoQuorum: 1})
+		draft := early.Findings[0].Draft(s.Network, s.Now(), nil)
+		for _, anchor := range s.anchors() {
+			if err := draft.Sign(s.Network, anchor.signer); err != nil {
+				t.Fatal(err)
+			}
+		}
+		entry, _ := draft.Entry(s.Network)
+		early.Entries = append(early.Entries, entry)
+		early.Deliver()
+		if s.staysStopped(s.Network.Params.Lifetime + 2*time.Minute); s.key(victim).Ref != key.Ref {
+			t.Fatal("an order from before the expiry has refounded the section")
+		}
+		s.Order().Deliver()
+		s.exchange(3 * time.Minute)
+		s.finish()
+	})
 	attempt(t, "ADraftStartsAfreshOnceItsKeyHasExpired", func(t *testing.T) {
 		s := smallStricken(t)
 		crashAll(s.ordinary(s.victim())[:3])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/survey"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -134,6 +135,25 @@ func TestOneRescueByEachOperatorIsEnough(t *testing.T) {
 		o.once(4, func() {
 			off.Heal()
 			o.Run(20 * time.Second)
+		})
+	})
+	attempt(t, "TheNetworkFileIsRenewedMeanwhile", func(t *testing.T) {
+		o := newOperators(t, placements[0])
+		crashAll(o.ordinary("00")[:3])
+		o.hours(7)
+		o.once(0.3, func() {
+			publish(o.World, o.anchors[0], func(*chain.Terms) {})
+			o.Run(Deadline)
+		})
+	})
+	attempt(t, "TheAgreedSuccessorExpiresAndAnchorsRestart", func(t *testing.T) {
+		o := newOperators(t, placements[0])
+		o.expire(o.members("00")...)
+		o.once(4, func() {
+			for _, anchor := range []*Node{o.anchors[0], o.anchors[3]} {
+				o.Kill(anchor).For(time.Second)
+				o.Run(Deadline)
+			}
 		})
 	})
 	attempt(t, "EverySection", func(t *testing.T) { rescueEverySection(t, *stoppedDepth) })

@@ -98,7 +98,7 @@ func (r *reviewer) timely(p *successor.Proposal) error {
 	if p.Birth.Sub(r.env.Now).Abs() > r.env.Net.Params.Skew || p.Birth.After(p.LatestBirth(t.Trusted)) {
 		return errors.New("the birth time is not now")
 	}
-	if p.Rebind != nil && *p.Rebind != r.env.Net.Register() {
+	if p.Rebind != nil && !r.env.Net.Current(*p.Rebind) {
 		return errors.New("the network file names another register")
 	}
 	// Each member checks the tickets itself, or a hostile third could vouch for invented nodes until they were a

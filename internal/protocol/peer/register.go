@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/agreement"
@@ -118,6 +120,8 @@ type RegisterPage struct {
 	From    address.Prefix
 	Entries []Entered
 	Next    *address.Prefix // nil on the last page
+	// Since says that the anchor has forgotten no successor of a key that was made after then.
+	Since time.Time
 }
 
 // Code implements the canonical encoding.
@@ -125,4 +129,5 @@ func (m *RegisterPage) Code(c *wire.Coder) {
 	m.From.Code(c)
 	wire.List(c, &m.Entries, PageEntries)
 	wire.Optional(c, &m.Next)
+	c.Time(&m.Since)
 }

@@ -109,10 +109,19 @@ func (b book) put(r *record) {
 	}
 }
 
-// later returns a record of some other key that overlaps one, and is of no earlier generation. It returns nil if there
-// is none.
-func (b book) later(key chain.Ref) (found *record) {
-	passes := func(r *record) bool { return r.Parent.Generation >= key.Generation && r.Statement.Parent != key.ID }
+// notBefore reports whether a key is no earlier than another, of which only the Ref may be known.
+// Birth counts first, as it does for every verifier: after a fork the abandoned branch may have the higher generation.
+func notBefore(key *chain.Key, other chain.Trusted) bool {
+	if other.Key == nil {
+		return key.Generation >= other.Ref.Generation
+	}
+	return !key.Before(other.Key)
+}
+
+// later returns a record of some other key that overlaps one, and is no earlier. It returns nil if there is none.
+func (b book) later(than chain.Trusted) (found *record) {
+	key := than.Ref
+	passes := func(r *record) bool { return notBefore(&r.Parent, than) && r.Statement.Parent != key.ID }
 	for length := range key.Prefix.Len() {
 		if r := b.at(key.Prefix.Shorten(length)); r != nil && passes(r) {
 			return r
@@ -131,7 +140,7 @@ func (b book) later(key chain.Ref) (found *record) {
 // newest returns the latest key at an address whose successor has a record, or nil.
 func (b book) newest(a address.Address) (key *chain.Key) {
 	for length := range chain.MaxDepth + 1 {
-		if r := b.at(a.Prefix(length)); r != nil && (key == nil || r.Parent.Generation > key.Generation) {
+		if r := b.at(a.Prefix(length)); r != nil && (key == nil || key.Before(&r.Parent)) {
 			key = &r.Parent
 		}
 	}

@@ -31,6 +31,7 @@ type hearing struct {
 	anchors   *chain.Terms
 	agreement *agreement.Agreement
 	open      map[chain.Ref]*hearing // all of them
+	copier    *copier
 
 	claim   *entry.Claim     // that the members have decided, if the anchor has been shown one
 	ordered *chain.Statement // a refounding that the operators have signed for
@@ -42,9 +43,9 @@ type hearing struct {
 	timer                   env.Timer
 }
 
-func openHearing(j judge, key chain.Trusted, open map[chain.Ref]*hearing) *hearing {
+func openHearing(j judge, key chain.Trusted, open map[chain.Ref]*hearing, c *copier) *hearing {
 	e := j.env
-	h := &hearing{judge: j, key: key, anchors: j.registrar(key.Key), open: open, opened: e.Now, asked: e.Now}
+	h := &hearing{judge: j, key: key, anchors: j.registrar(key.Key), open: open, copier: c, opened: e.Now, asked: e.Now}
 	h.stall = newStall(e, key, j.atlas.Continued(key))
 	signers := h.anchors.Signers()
 	var err error
@@ -71,7 +72,7 @@ func (h *hearing) request(from quorum.PublicKey, m *peer.Register) {
 	if seat := h.key.Roster.Seat(from); seat >= 0 {
 		h.askers = h.askers.With(seat)
 	}
-	if h.claim == nil && m.Claim != nil && h.sound(h.key.Ref, m.Claim) {
+	if h.claim == nil && m.Claim != nil && h.sound(h.key, m.Claim) {
 		h.claim, h.passedOn = m.Claim, time.Time{}
 	}
 	if news := h.stall.add(m.Stalled, m.Census); news {
@@ -134,16 +135,23 @@ func (h *hearing) inquired() bool {
 	return h.joined.Len() == len(h.anchors.Anchors) || h.env.Now.Sub(h.opened) >= inquiry
 }
 
+// remembers reports whether no entry of the key can be hidden from this anchor by disks that were restored.
+// Otherwise anchors that have restarted could be a quorum with one that was away, and refound the key a second time.
+func (h *hearing) remembers() bool {
+	made := timer.Later(h.key.Birth, h.key.Refounded).Add(-h.env.Net.Params.Skew)
+	return h.joined.Len() == len(h.anchors.Anchors) || h.copier.since(h.env.Self.Key, h.anchors).Before(made)
+}
+
 // proposal returns what this anchor would have decided now, or nil. The members' own choice comes first.
 func (h *hearing) proposal() *entry.Claim {
 	if h.claim != nil {
 		return h.claim
 	}
 	refounding := h.ordered
-	if refounding == nil {
+	if refounding == nil && h.remembers() {
 		refounding = h.stall.propose()
 	}
-	if refounding == nil || !h.allows(h.key.Ref, refounding) {
+	if refounding == nil || !h.allows(h.key, refounding) {
 		return nil
 	}
 	return &entry.Claim{Succession: entry.Succession{Parent: *h.key.Key, Statement: *refounding}}
@@ -162,11 +170,11 @@ func (h *hearing) valid(_ time.Time, value []byte) bool {
 	switch {
 	case statement.Kind == chain.Refound:
 		ordered := h.ordered != nil && h.ordered.Digest(n) == statement.Digest(n)
-		return h.allows(h.key.Ref, statement) && (ordered || h.stall.warrants(statement))
+		return h.allows(h.key, statement) && (ordered || h.remembers() && h.stall.warrants(statement))
 	case h.claim != nil && slices.Equal(wire.Encode(h.claim), value):
-		return h.allows(h.key.Ref, statement) // The rest has been checked.
+		return h.allows(h.key, statement) // The rest has been checked.
 	}
-	return h.sound(h.key.Ref, claim)
+	return h.sound(h.key, claim)
 }
 
 // drive takes the agreement a step on. It closes a hearing in which nobody has spoken for long. A decision does not
@@ -174,7 +182,7 @@ func (h *hearing) valid(_ time.Time, value []byte) bool {
 func (h *hearing) drive() {
 	e, a := h.env, h.agreement
 	idleAt := h.asked.Add(2 * entry.Patience(e.Net))
-	if !e.Now.Before(idleAt) || h.registrar(h.key.Key) == nil || h.book.later(h.key.Ref) != nil {
+	if !e.Now.Before(idleAt) || h.registrar(h.key.Key) == nil || h.book.later(h.key) != nil {
 		h.close()
 		return
 	}

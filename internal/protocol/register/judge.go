@@ -17,25 +17,29 @@ type judge struct {
 	book  book
 }
 
-// genuine returns a key that the anchor has accepted, or that a record makes.
+// genuine returns a key that the anchor has accepted, or that a record makes. Otherwise it returns just the Ref.
 //
 // A record that is only held may still lose to another. But a quorum that holds it shares an honest anchor with any
 // quorum that is the first to vote for another. So if a quorum takes a key for genuine, then it is.
 func (j judge) genuine(ref chain.Ref) (chain.Trusted, bool) {
-	if key, accepted := j.atlas.Lookup(ref.ID); accepted {
-		return key, key.Ref == ref
+	if key, accepted := j.atlas.Lookup(ref.ID); accepted && key.Ref == ref {
+		return key, true
 	}
-	if r := j.book.of(ref); r != nil {
-		return chain.Trusted{Key: &r.Parent, Ref: ref}, r.Parent.Ref(j.env.Net) == ref
+	if r := j.book.of(ref); r != nil && r.Parent.Ref(j.env.Net) == ref {
+		return j.named(&r.Parent), true
 	}
 	_, key := j.book.maker(ref)
 	return chain.Trusted{Key: key, Ref: ref}, key != nil
 }
 
+func (j judge) named(key *chain.Key) chain.Trusted {
+	return chain.Trusted{Key: key, Ref: key.Ref(j.env.Net)}
+}
+
 // overtaken reports whether some other key has had a key's addresses since, or at the same time.
-func (j judge) overtaken(key chain.Ref) bool {
-	later := func(head chain.Trusted) bool { return head.Generation >= key.Generation && head.Ref != key }
-	return slices.ContainsFunc(j.atlas.Heads(key.Prefix), later) || j.book.later(key) != nil
+func (j judge) overtaken(key chain.Trusted) bool {
+	later := func(head chain.Trusted) bool { return notBefore(head.Key, key) && head.Ref != key.Ref }
+	return slices.ContainsFunc(j.atlas.Heads(key.Ref.Prefix), later) || j.book.later(key) != nil
 }
 
 // successor returns the digest of the statement that the anchor has for a key, or zero.
@@ -50,14 +54,14 @@ func (j judge) successor(key chain.Ref) quorum.Hash {
 }
 
 // allows reports whether a statement may succeed a genuine key.
-func (j judge) allows(key chain.Ref, statement *chain.Statement) bool {
-	known := j.successor(key)
+func (j judge) allows(key chain.Trusted, statement *chain.Statement) bool {
+	known := j.successor(key.Ref)
 	free := known == quorum.Hash{} || known == statement.Digest(j.env.Net)
-	return free && statement.Parent == key.ID && !j.overtaken(key)
+	return free && statement.Parent == key.Ref.ID && !j.overtaken(key)
 }
 
 // sound reports whether a quorum of a genuine key has decided a claim, and nothing stands against that.
-func (j judge) sound(key chain.Ref, claim *entry.Claim) bool {
+func (j judge) sound(key chain.Trusted, claim *entry.Claim) bool {
 	if !j.allows(key, &claim.Statement) {
 		return false
 	}
@@ -76,7 +80,7 @@ func (j judge) yielded(yield *chain.Step) bool {
 		return false
 	}
 	key, genuine := j.genuine(yield.Parent.Ref(n))
-	if !genuine || !j.allows(key.Ref, &yield.Link.Statement) {
+	if !genuine || !j.allows(key, &yield.Link.Statement) {
 		return false
 	}
 	if j.successor(key.Ref) != (quorum.Hash{}) {
@@ -97,8 +101,8 @@ func (j judge) keep(r *record) {
 }
 
 func (j judge) keepYield(step *chain.Step, reached stage) {
-	yielder := step.Parent.Ref(j.env.Net)
-	if known := j.book.of(yielder); j.book.later(yielder) == nil && (known == nil || known.stage < reached) {
+	yielder := j.named(&step.Parent)
+	if known := j.book.of(yielder.Ref); j.book.later(yielder) == nil && (known == nil || known.stage < reached) {
 		yield := entry.Succession{Parent: step.Parent, Statement: step.Link.Statement}
 		j.book.put(&record{Claim: entry.Claim{Succession: yield}, stage: reached})
 	}

@@ -19,6 +19,7 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/chain"
@@ -39,11 +40,14 @@ type Keeper struct {
 
 // New returns the part. All that it must remember is on the disk.
 func New(e *env.Env, a *atlas.Atlas) *Keeper {
-	return &Keeper{judge: judge{env: e, atlas: a, book: book{e}}, hearings: map[chain.Ref]*hearing{}}
+	return &Keeper{
+		judge: judge{env: e, atlas: a, book: book{e}}, hearings: map[chain.Ref]*hearing{},
+		copier: copier{started: e.Now, copied: map[quorum.PublicKey]time.Time{}},
+	}
 }
 
-// Fellow reports whether this node and another are anchors of a network that has had the register. Keys stay bound for
-// a while after it has been turned off.
+// Fellow reports whether this node and another are anchors of a network that may have bound keys. Keys stay bound for
+// a while after the register has been turned off, and a rival revision may have turned it on.
 func (k *Keeper) Fellow(node quorum.PublicKey) bool {
 	n := k.env.Net
 	some := func(test func(*chain.Terms) bool) bool {
@@ -53,7 +57,8 @@ func (k *Keeper) Fellow(node quorum.PublicKey) bool {
 		_, listed := terms.AnchorAt(node)
 		return listed && k.env.Now.Before(n.StampsEnd(terms))
 	}
-	return k.atlas.Anchor() && some(func(terms *chain.Terms) bool { return terms.Register }) && some(names)
+	keeps := func(terms *chain.Terms) bool { return terms.Register }
+	return k.atlas.Anchor() && (some(keeps) || len(k.atlas.RivalRevisions()) > 0) && some(names)
 }
 
 // registrar returns the terms of a key's anchors, or nil unless this node is one of them.
@@ -78,14 +83,14 @@ func (k *Keeper) Register(from quorum.PublicKey, m *peer.Register) (lacking []ch
 		k.showLater(from, m.Key, m.Home)
 		return []chain.Ref{m.Key}
 	}
-	r, overtaken := k.book.of(m.Key), k.overtaken(m.Key)
+	r, overtaken := k.book.of(m.Key), k.overtaken(key)
 	switch {
 	case genuine && k.registrar(key.Key) == nil:
 	case genuine && r != nil && r.stage == final:
 		k.showEntry(from, r)
 		k.answer(from, r)
 	case overtaken:
-		k.showEntry(from, k.book.later(m.Key))
+		k.showEntry(from, k.book.later(key))
 	case !genuine:
 		return []chain.Ref{m.Key}
 	case k.expired(key):
@@ -94,7 +99,7 @@ func (k *Keeper) Register(from quorum.PublicKey, m *peer.Register) (lacking []ch
 		word := entry.NewWord(k.env.Net, k.env.Anchor, entry.Ready, key.Ref.ID, k.env.Now)
 		k.env.Send(chain.Contact{Key: from}, &peer.Reachable{Key: key.Ref, Words: []entry.Word{word}})
 	default:
-		return k.hold(from, key.Ref, m.Claim)
+		return k.hold(from, key, m.Claim)
 	}
 	if overtaken {
 		k.showLater(from, m.Key, m.Home)
@@ -108,8 +113,8 @@ func (k *Keeper) expired(key chain.Trusted) bool {
 }
 
 // hold signs for a live key's successor, unless the anchor has signed for another.
-func (k *Keeper) hold(from quorum.PublicKey, key chain.Ref, claim *entry.Claim) (lacking []chain.Ref) {
-	r := k.book.of(key)
+func (k *Keeper) hold(from quorum.PublicKey, key chain.Trusted, claim *entry.Claim) (lacking []chain.Ref) {
+	r := k.book.of(key.Ref)
 	if r == nil && k.sound(key, claim) {
 		r = &record{Claim: *claim, stage: held}
 		k.keep(r)
@@ -157,7 +162,7 @@ func (j judge) answer(to quorum.PublicKey, r *record) {
 // outdated reports whether some key that a record makes has been replaced. It then gets no new checkpoint.
 func (j judge) outdated(r *record) bool {
 	children, _ := r.Children(j.env.Net)
-	return slices.ContainsFunc(children, func(child *chain.Key) bool { return j.overtaken(child.Ref(j.env.Net)) })
+	return slices.ContainsFunc(children, func(child *chain.Key) bool { return j.overtaken(j.named(child)) })
 }
 
 // showEntry gives another anchor the last entry of a record, if there is one, so that an old disk learns of it.
@@ -174,7 +179,7 @@ func (k *Keeper) showLater(to quorum.PublicKey, behind chain.Ref, home address.A
 		return
 	}
 	n, latest := k.env.Net, k.atlas.Head(home).Key
-	if recorded := k.book.newest(home); recorded != nil && recorded.Generation > latest.Generation {
+	if recorded := k.book.newest(home); recorded != nil && latest.Before(recorded) {
 		latest = recorded
 	}
 	if latest.Generation <= behind.Generation || k.env.Now.Before(latest.Expiry(n)) || !n.Bound(k.env.Now, latest) {
@@ -197,7 +202,7 @@ func (k *Keeper) Entered(m *peer.Entered) {
 		k.env.Reject("entry of the register", err)
 		return
 	}
-	if k.book.later(key) != nil {
+	if k.book.later(k.named(&m.Parent)) != nil {
 		return
 	}
 	r := &record{Claim: entry.Claim{Succession: m.Succession}, stage: final, certificate: &m.Certificate}
@@ -205,6 +210,10 @@ func (k *Keeper) Entered(m *peer.Entered) {
 	if h := k.hearings[key]; h != nil {
 		h.conclude(r)
 		h.close()
+	}
+	// An anchor that was away holds only expired keys of the section, and can sign no checkpoint for it.
+	if k.atlas.Live(&m.Parent) {
+		k.atlas.TakeOrdered(new(m.Parent))
 	}
 }
 
@@ -217,8 +226,8 @@ func (k *Keeper) Ballot(from quorum.PublicKey, m *peer.RegisterBallot) {
 	switch r := k.book.of(m.Key); {
 	case r != nil && r.certificate != nil:
 		k.showEntry(from, r)
-	case r == nil && k.overtaken(m.Key), k.book.later(m.Key) != nil:
-		k.showEntry(from, k.book.later(m.Key))
+	case r == nil && k.overtaken(key), k.book.later(key) != nil:
+		k.showEntry(from, k.book.later(key))
 	case genuine && k.registrar(key.Key) != nil && k.expired(key):
 		k.hearing(key).ballot(from, &m.Message)
 	}
@@ -234,7 +243,7 @@ func (k *Keeper) Permits(key chain.Trusted, next *chain.Statement) bool {
 	if r := k.book.of(key.Ref); r != nil && r.stage == final {
 		return r.Statement.Digest(n) == next.Digest(n)
 	}
-	if next.Kind == chain.Refound && k.registrar(key.Key) != nil && k.expired(key) && !k.overtaken(key.Ref) {
+	if next.Kind == chain.Refound && k.registrar(key.Key) != nil && k.expired(key) && !k.overtaken(key) {
 		k.hearing(key).order(next)
 	}
 	return false
@@ -243,7 +252,7 @@ func (k *Keeper) Permits(key chain.Trusted, next *chain.Statement) bool {
 // hearing returns the hearing of an expired key that this anchor serves, which it opens or resumes if need be.
 func (k *Keeper) hearing(key chain.Trusted) *hearing {
 	if k.hearings[key.Ref] == nil {
-		k.hearings[key.Ref] = openHearing(k.judge, key, k.hearings)
+		k.hearings[key.Ref] = openHearing(k.judge, key, k.hearings, &k.copier)
 	}
 	return k.hearings[key.Ref]
 }

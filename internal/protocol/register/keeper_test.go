@@ -213,6 +213,7 @@ func TestACopyHasWhatAnotherAnchorHasOnlySigned(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, s := known(t)
+			a.settle() // in which they copy each other, as they do after any start
 			restored, witness, liar, absent := a.all[0], a.all[1], a.all[2], a.all[3]
 			backup, pretence := restored.Store.(*kv.Memory).Clone(), liar.Store.(*kv.Memory).Clone()
 			a.all = []*anchor{restored, witness, liar}

@@ -86,8 +86,8 @@ func (r *Registrant) TakeNews() bool {
 
 // Rebind returns what a proposal should say of its children's register.
 func (r *Registrant) Rebind(kind chain.Kind) *uint64 {
-	if wanted := r.Env.Net.Register(); wanted != r.Term.Register && kind != chain.Yield {
-		return &wanted
+	if n := r.Env.Net; !n.Current(r.Term.Register) && kind != chain.Yield {
+		return new(n.Register())
 	}
 	return nil
 }

@@ -92,14 +92,14 @@ func (r *Rescue) expiredUnused(m *peer.Petition) bool {
 	return !named.Birth.Before(m.Entry.Settled(n)) && !r.env.Now.Before(order.Settled(n, named.Birth))
 }
 
-// countPetitioner notes a survivor's word that the key has no successor, and reports whether a quorum has given that.
+// countPetitioner notes a survivor's word that the key has no successor, and reports whether enough have given that.
 func (r *Rescue) countPetitioner(from quorum.PublicKey, entry *order.Entry) bool {
 	roster, seats := entry.Key.Roster, r.petitioners[entry.Signed.For]
 	if seat := roster.Seat(from); seat >= 0 && !entry.Absent.Has(seat) {
 		seats = seats.With(seat)
 		r.petitioners[entry.Signed.For] = seats
 	}
-	return seats.Len() >= make(quorum.Roster, len(roster)-entry.Absent.Len()).Quorum()
+	return seats.Len() >= order.Vouching(roster, entry.Absent)
 }
 
 // makes reports whether a petition's statement makes what is to be signed for, and has a quorum's certificate

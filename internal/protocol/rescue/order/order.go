@@ -67,10 +67,19 @@ func Settled(n *chain.Network, birth time.Time) time.Time {
 }
 
 // RefoundsEarly reports whether the terms name a refounding, though the members could still give the key a successor
-// after the drafting. The operators' word does not cover that time, so a quorum of the survivors must add theirs.
+// after the drafting. The operators' word does not cover that time, so enough survivors must add theirs.
 func (t *Terms) RefoundsEarly(n *chain.Network) bool {
 	return t.Refounds() && t.Issued.Before(t.Settled(n))
 }
+
+// Vouching returns how many survivors must say, once the key has Settled, that they know no successor. They are a
+// quorum of the survivors, and so many that the absent cannot have made a link without one of them.
+func Vouching(roster quorum.Roster, absent quorum.Seats) int {
+	return max(make(quorum.Roster, len(roster)-absent.Len()).Quorum(), Blocking(roster))
+}
+
+// Blocking is how many members are in every quorum of a roster, with at least one.
+func Blocking(roster quorum.Roster) int { return len(roster) - roster.Quorum() + 1 }
 
 // Covers reports whether the terms speak of a key: theirs, or one that Next makes.
 func (t *Terms) Covers(n *chain.Network, key chain.Trusted) bool {

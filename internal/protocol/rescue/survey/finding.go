@@ -43,6 +43,8 @@ type Finding struct {
 	Behind bool
 
 	heard     int         // members that have answered, and hold no later key
+	undecided int         // those of them that have decided on no successor
+	premature bool        // too few survive for a refounding that is signed before the key has settled
 	forgetful int         // members that have old or empty disks
 	decided   bool        // some member has decided on a successor of the expired key
 	waiters   []time.Time // when each of the members that wait has started
@@ -53,7 +55,7 @@ type Finding struct {
 
 // Rescuable reports whether an order can bring the section back.
 func (f *Finding) Rescuable() bool {
-	return f.Cause != Stalled && f.Cause != Disputed && f.Cause != Silent
+	return f.Cause != Stalled && f.Cause != Disputed && f.Cause != Silent && !f.premature
 }
 
 func (f *Finding) refounds() bool { return f.Cause == NoQuorum || f.Cause == StateLost }
@@ -64,7 +66,8 @@ func (f *Finding) mostForgot() bool { return f.forgetful+f.Absent.Len() >= f.Ros
 // Present is the number of members that are up.
 func (f *Finding) Present() int { return len(f.Roster) - f.Absent.Len() }
 
-// Findings returns the sections that have stopped, in tree order, and the number of all sections.
+// Findings returns the sections that have stopped, in tree order, and the number of all sections. A member is asked
+// again if it was asked before the survey knew the key, since a handover in between looks like a state that is lost.
 func (s *Survey) Findings(ctx context.Context, now time.Time) (stopped []*Finding, sections int) {
 	for waited := time.Duration(0); ; waited += stallPoll {
 		var again []chain.Contact
@@ -76,7 +79,8 @@ func (s *Survey) Findings(ctx context.Context, now time.Time) (stopped []*Findin
 				stopped = append(stopped, f)
 			}
 			for _, member := range key.Roster {
-				if api, ok := s.apis[member]; ok && f.Cause == Stalled {
+				outdated := f.Cause != "" && s.reported[member] <= key.wave
+				if api, ok := s.apis[member]; ok && (f.Cause == Stalled || outdated) {
 					again = append(again, chain.Contact{Key: member, API: api})
 				}
 			}
@@ -95,9 +99,11 @@ func (s *Survey) Findings(ctx context.Context, now time.Time) (stopped []*Findin
 func (s *Survey) find(ctx context.Context, now time.Time, key *key) *Finding {
 	f := &Finding{Trusted: key.Trusted, Absent: s.absent(key), census: key.census, root: key.Root}
 	f.Behind = s.behind(now, key)
-	f.heard = s.count(key.Key, func(r *order.Report) bool { return r.Key == key.Ref || r.Key.Generation < key.Generation })
+	noLater := func(r *order.Report) bool { return r.Key == key.Ref || r.Key.Generation < key.Generation }
+	decided := s.under(key, func(r *order.Report) bool { return r.Decided != quorum.Hash{} })
+	f.heard = s.count(key.Key, noLater)
+	f.decided, f.undecided = decided > 0, f.heard-decided
 	f.forgetful = s.count(key.Key, func(r *order.Report) bool { return r.Forgot })
-	f.decided = s.under(key, func(r *order.Report) bool { return r.Decided != quorum.Hash{} }) > 0
 	for _, member := range key.Roster {
 		if r := s.reports[member]; r != nil && (r.Waiting || r.Unconfirmed) {
 			f.waiters = append(f.waiters, r.Started)
@@ -108,6 +114,8 @@ func (s *Survey) find(ctx context.Context, now time.Time, key *key) *Finding {
 	if f.Cause == StateLost {
 		f.Cause, f.root = s.survivingRoot(ctx, key)
 	}
+	few := f.Present() < order.Vouching(f.Roster, f.Absent)
+	f.premature = f.refounds() && few && now.Before(order.Settled(s.net, f.Birth))
 	return f
 }
 
@@ -310,10 +318,23 @@ func (f *Finding) terms(n *chain.Network, issued time.Time, absent quorum.Seats)
 
 // Explain says why the section has stopped, what an order would do, and what that would risk.
 func (f *Finding) Explain(n *chain.Network, now time.Time) (why, cure, risk string) {
+	why, cure, risk = f.explain(n, now)
+	if keepers, _ := n.Registrar(now, f.Key); keepers != nil && !keepers.SameAnchors(n.Latest()) {
+		cure += "; only the former anchors can enter its next key, so start them or, if they are lost, " +
+			"publish a revision with `--overlap 0s`"
+	}
+	return why, cure, risk
+}
+
+func (f *Finding) explain(n *chain.Network, now time.Time) (why, cure, risk string) {
 	expiry := f.Expiry(n).Format(time.RFC3339)
 	up := fmt.Sprintf("%d of %d members are up", f.Present(), len(f.Roster))
 	refound := fmt.Sprintf("founds it again from those %d", f.Present())
-	if settled := (&order.Terms{Key: *f.Key}).Settled(n); now.Before(settled) {
+	switch settled := order.Settled(n, f.Birth); {
+	case f.premature:
+		refound = "none yet: the absent could return and make a key without these, so run this again after " +
+			settled.Format(time.RFC3339)
+	case now.Before(settled):
 		refound += ", at " + settled.Format(time.RFC3339) + ", when its key has expired by every clock"
 	}
 	const cutOff = "if the absent are only cut off, the key may fork, and mail with receipts may be lost"

@@ -30,6 +30,7 @@ type key struct {
 	chain.Trusted
 	census *chain.Census // nil if nobody has given it
 	steps  []chain.Step  // that lead to it from the anchor's keys
+	wave   int           // the last wave of questions before it was known
 }
 
 // described is a description whose census, if any, fits its key.
@@ -163,10 +164,10 @@ func (k *keys) trace(d *order.Description, page func(chain.Ref) *order.Descripti
 }
 
 // add keeps a key that is proven.
-func (k *keys) add(d *described) {
+func (k *keys) add(d *described, wave int) {
 	ref := d.Key.Ref(k.net)
 	if k.byRef[ref] == nil {
-		k.byRef[ref] = &key{Trusted: chain.Trusted{Key: &d.Key, Ref: ref}, steps: d.Steps}
+		k.byRef[ref] = &key{Trusted: chain.Trusted{Key: &d.Key, Ref: ref}, steps: d.Steps, wave: wave}
 		k.all = append(k.all, k.byRef[ref])
 	}
 	k.byRef[ref].census = d.Census

@@ -31,6 +31,7 @@ type Standing struct {
 // consent is the word about one key.
 type consent struct {
 	agreed  *Finding
+	given   time.Time // when the survey began that the operator has seen
 	draft   *Draft    // the last that was signed
 	sighted time.Time // when the last survey began in which a quorum showed the key as stopped
 	// busyUntil leaves time to carry a whole order out. A second refounding could split the anchors' votes.
@@ -59,7 +60,7 @@ func (st *Standing) Until() time.Time { return st.until }
 
 // Agree adds a finding of the survey that began at some time, with the draft that the operator has signed for it.
 func (st *Standing) Agree(f *Finding, began time.Time, signed *Draft) {
-	st.consents[f.Ref] = &consent{agreed: f, draft: signed, sighted: began}
+	st.consents[f.Ref] = &consent{agreed: f, given: began, draft: signed, sighted: began}
 }
 
 // patience is the longest gap between two sightings of a key that was live at the first, and the time that an order
@@ -69,6 +70,7 @@ func (st *Standing) patience() time.Duration { return max(st.net.Params.Lifetime
 // Step signs for the findings of a survey, exchanges signatures with the other operators, and hands out the entries
 // that are whole. The error says that the others cannot see these signatures.
 func (st *Standing) Step(ctx context.Context, s *Survey, findings []*Finding, began time.Time) (Progress, error) {
+	st.net = s.net // A refounding names the latest revision, so all operators must follow that.
 	var p Progress
 	var drafts []*Draft
 	posted := st.read(ctx, s)
@@ -123,11 +125,11 @@ func (st *Standing) read(ctx context.Context, s *Survey) map[chain.Ref][]*Draft 
 func (st *Standing) advance(c *consent, f *Finding, began time.Time, posted []*Draft, p *Progress) {
 	// While nobody looked, a live key may have got a successor, and its former members may have turned since.
 	lostSight := c.sighted.Before(f.Expiry(st.net)) && began.Sub(c.sighted) > st.patience()
-	if lostSight || !began.Before(st.until) {
+	if lostSight || c.unvouched(st.net, f, began) || !began.Before(st.until) {
 		p.Beyond = append(p.Beyond, f)
 		return
 	}
-	seen := f.Rescuable() && (f.sighted() || f == c.agreed)
+	seen := f.Rescuable() && (f.sighted(c.early(st.net)) || f == c.agreed)
 	if seen {
 		c.sighted = began
 	}
@@ -143,12 +145,27 @@ func (st *Standing) advance(c *consent, f *Finding, began time.Time, posted []*D
 	}
 }
 
-// sighted reports whether a quorum of those who would go on have shown that they hold no later key.
-func (f *Finding) sighted() bool {
-	if f.refounds() {
-		return f.heard >= make(quorum.Roster, f.Present()).Quorum()
+// early reports whether the key could still get a successor without the anchors, after the operator had agreed.
+func (c *consent) early(n *chain.Network) bool {
+	return c.given.Before(order.Settled(n, c.agreed.Birth))
+}
+
+// unvouched reports whether only a person can now say that the absent have made no successor before the key's expiry.
+// That is so if the survivors that have decided on none are too few to be in every quorum.
+func (c *consent) unvouched(n *chain.Network, f *Finding, began time.Time) bool {
+	able := f.Present() - (f.heard - f.undecided)
+	late := !began.Before(order.Settled(n, f.Birth))
+	return f.refounds() && c.early(n) && (f.premature || late && able < order.Blocking(f.Roster))
+}
+
+// sighted reports whether a quorum of those who would go on have shown that they hold no later key. After an early
+// word, those that have decided on none must also be in every quorum of the key.
+func (f *Finding) sighted(early bool) bool {
+	if !f.refounds() {
+		return f.heard >= f.Roster.Quorum()
 	}
-	return f.heard >= f.Roster.Quorum()
+	vouched := !early || f.undecided >= order.Blocking(f.Roster)
+	return vouched && f.heard >= make(quorum.Roster, f.Present()).Quorum()
 }
 
 // riskier reports whether the cure now has a risk that it had not at an earlier finding.
@@ -169,7 +186,8 @@ func (st *Standing) sign(c *consent, f *Finding, began time.Time, posted []*Draf
 	drafts := append([]*Draft{c.draft, fresh}, posted...)
 	missing := map[*Draft]int{}
 	drafts = slices.DeleteFunc(drafts, func(d *Draft) bool {
-		return d.Terms.Issued.After(began) || d.Terms.Absent&^c.agreed.Absent != 0 || f.Draft(st.net, began, d) != d
+		beyond := d.Terms.Issued.After(began) || d.Terms.Absent&^c.agreed.Absent != 0
+		return beyond || f.outlived(st.net, began, d) || f.Draft(st.net, began, d) != d
 	})
 	for _, d := range drafts {
 		for _, other := range drafts {
@@ -191,6 +209,16 @@ func (st *Standing) sign(c *consent, f *Finding, began time.Time, posted []*Draf
 		}
 	}
 	return true
+}
+
+// outlived reports whether the successor on which the members have agreed has expired since a draft was made.
+// Anchors that have restarted would confirm only that successor under the draft, and not the key that must follow it.
+func (f *Finding) outlived(n *chain.Network, now time.Time, d *Draft) bool {
+	if f.agreed == nil {
+		return false
+	}
+	expiry := f.agreed.Birth.Add(n.Params.Lifetime)
+	return d.Terms.Issued.Before(expiry) && !now.Before(expiry)
 }
 
 // complete has a draft delivered if it is whole.

@@ -46,6 +46,9 @@ type Survey struct {
 	reports map[quorum.PublicKey]*order.Report
 	apis    map[quorum.PublicKey]string // at which they were given
 	asked   map[chain.Contact]bool
+	// Members are asked in waves. Reported has the last in which each was asked.
+	wave     int
+	reported map[quorum.PublicKey]int
 }
 
 // claim is a key that some nodes say they trust.
@@ -73,7 +76,7 @@ func take(ctx context.Context, n *chain.Network, nodes Nodes, anchor string, lis
 	s := &Survey{
 		net: n, nodes: nodes, anchor: anchor, listed: listed,
 		reports: map[quorum.PublicKey]*order.Report{}, apis: map[quorum.PublicKey]string{},
-		asked: map[chain.Contact]bool{},
+		asked: map[chain.Contact]bool{}, reported: map[quorum.PublicKey]int{},
 	}
 	_, _ = rand.Read(s.nonce[:]) // It never fails.
 	first, err := nodes.Survey(ctx, anchor, order.Question{Nonce: s.nonce, Heads: true})
@@ -119,7 +122,9 @@ func (s *Survey) ask(ctx context.Context, members []chain.Contact) (claims []*cl
 		return &answer.Report
 	})
 	byKey := map[chain.Ref]*claim{}
+	s.wave++
 	for i, report := range reports {
+		s.reported[members[i].Key] = s.wave
 		if report == nil {
 			continue
 		}
@@ -145,7 +150,7 @@ func (s *Survey) describe(ctx context.Context, claims []*claim) (members []chain
 			continue
 		}
 		if d.proven {
-			s.keys.add(d)
+			s.keys.add(d, s.wave)
 		}
 		if d.Census == nil {
 			continue

@@ -48,7 +48,7 @@ func (w *network) Survey(_ context.Context, api string, q order.Question) (order
 	answer := order.Answer{Heads: []chain.Ref{w.key.Ref}, Description: &order.Description{Key: *w.key.Key, Census: census}}
 	answer.Report = order.Report{
 		Node: w.key.Roster[seat], Key: w.key.Ref, Serving: !w.waiting, Waiting: w.waiting, Missing: w.missing,
-		Forgot: w.forgot,
+		Forgot: w.forgot, Root: w.key.Root,
 	}
 	if w.rivals.Has(seat) {
 		answer.Report.Key.ID[0]++
@@ -160,5 +160,50 @@ func TestAnOrdersFileCarriesItsSignaturesWithinItsNetwork(t *testing.T) {
 	}
 	if _, err := survey.Parse(chaintest.New(chaintest.Config{Name: "other"}).Network, file); err == nil {
 		t.Error("another network took the order")
+	}
+}
+
+func TestTooFewSurvivorsGetNoOrderBeforeTheirKeyHasSettled(t *testing.T) {
+	const allButTwo quorum.Seats = 0b1111100
+	w := newNetwork()
+	w.silent, w.missing = allButTwo, allButTwo
+	if w.find(t).Rescuable() {
+		t.Error("two of seven get an order, though the other five could yet make a key")
+	}
+	if w.Advance(2 * w.Network.Params.Lifetime); !w.find(t).Rescuable() {
+		t.Error("they get none after the expiry either")
+	}
+}
+
+// handingOver is a section that makes a new key just before its last member is first asked.
+type handingOver struct {
+	*network
+	first   chain.Trusted
+	reports int
+}
+
+func (h *handingOver) Survey(ctx context.Context, api string, q order.Question) (order.Answer, error) {
+	if q.Describe == nil && !q.Heads {
+		if h.reports++; h.reports == len(h.first.Roster) {
+			h.key = h.Renew(h.first)
+		}
+	}
+	answer, err := h.network.Survey(ctx, api, q)
+	if h.key.Ref != h.first.Ref {
+		answer.Description.Steps = []chain.Step{{Parent: *h.first.Key, Link: h.Last()}}
+	}
+	return answer, err
+}
+
+func TestASectionThatHandsOverDuringASurveyHasNotStopped(t *testing.T) {
+	w := newNetwork()
+	w.Rooted = true
+	h := &handingOver{network: w, first: w.key}
+	s, err := survey.Take(t.Context(), w.Network, h, w.Census(w.key).Members[0].API)
+	if err != nil || w.key.Ref == h.first.Ref {
+		t.Fatalf("the survey has met no handover, and says %v", err)
+	}
+	if stopped, _ := s.Findings(t.Context(), w.Now); len(stopped) > 0 {
+		t.Errorf("the survey calls the section %s", stopped[0].Cause)
 	}
 }
