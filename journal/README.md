@@ -94,6 +94,8 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order. [The 
 - [Stopping, leaving, and the floor of four](seats.md)
 - [One order for every stopped section](rescue.md)
 - [One run by each operator](standing-word.md)
+- [No second successor by a refounding](second-refoundings.md)
+- [A restore is known to the section](known-restores.md)
 - [The register: sections that come back without a person](register.md)
 
 ## Messages

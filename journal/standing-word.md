@@ -40,6 +40,7 @@ A person's survey is deceived in the same way, but the person may know better. W
 ## What still takes a second run
 
 - A section that gets worse: more members are absent, so that it needs a refounding or waits for them too. Nobody but the last operator has vouched for those, and one operator must not be able to cut a roster down. The command says so.
+- A refounding that was agreed to before the key expired, if under a third survive, or have decided on no successor ([HX1](bugs/HX1.md)).
 - Operators who are over a day apart.
 - A hostile operator can post drafts that heal nothing, as it could write them into the file. The others then pass a file without it.
 
