@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/internal/boltfile"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
+	"github.com/lanternet/lanternet/internal/protocol/sent"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -22,8 +23,8 @@ func (c *Config) openStore() (*store, *quorum.Secret, error) {
 		return nil, nil, err
 	}
 	db := boltfile.Borrow(c.DB)
-	if err := db.Update(c.moveState); err != nil {
-		return nil, nil, err
+	if err := db.Update(func(tx *boltfile.Tx) error { return c.moveState(db, tx) }); err != nil {
+		return nil, nil, errors.Join(err, db.Close())
 	}
 	return prepareStore(db, c.Slot, c.Dir, c.Network.ID, c.Secret)
 }
@@ -36,8 +37,33 @@ func slotBucket(name string, slot uint8) []byte {
 	return fmt.Append(nil, name, slot)
 }
 
+// apartBucket has the ledger in an application's file, where the name of sentBucket may be taken.
+const apartBucket = "lanternet-sent"
+
+// ledgerIsApart reports whether a slot's ledger belongs in the apartBucket. Formats 6 and 7 kept it in the sentBucket
+// of any file, and there it stays. The state's bucket must exist, and must not have been migrated yet.
+func ledgerIsApart(db *boltfile.DB, tx *boltfile.Tx, slot uint8) bool {
+	const firstWithLedger = 6
+	if !db.IsForeign() {
+		return false
+	}
+	owner, plain := tx.Bucket(slotBucket(stateBucket, slot)).Get([]byte{tableOwner}), slotBucket(sentBucket, slot)
+	if tx.Has(slotBucket(apartBucket, slot)) || len(owner) == 0 || owner[0] < firstWithLedger {
+		return true
+	}
+	return !tx.Has(plain) || !sent.IsIn(tx.Store(plain))
+}
+
+// ledger names the bucket of the records of sent messages.
+func (s *store) ledger() []byte {
+	if s.apart {
+		return slotBucket(apartBucket, s.slot)
+	}
+	return slotBucket(sentBucket, s.slot)
+}
+
 // moveState copies the directory's records to the application's file, unless that has some.
-func (c *Config) moveState(tx *boltfile.Tx) error {
+func (c *Config) moveState(db *boltfile.DB, tx *boltfile.Tx) error {
 	state, err := tx.CreateBucketIfNotExists(slotBucket(stateBucket, c.Slot))
 	if err != nil || state.Get([]byte{tableOwner}) != nil {
 		return err
@@ -46,9 +72,10 @@ func (c *Config) moveState(tx *boltfile.Tx) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{stateBucket, sentBucket} {
+	shared := &store{slot: c.Slot, apart: ledgerIsApart(db, tx, c.Slot)}
+	for name, to := range map[string][]byte{stateBucket: slotBucket(stateBucket, c.Slot), sentBucket: shared.ledger()} {
 		records, unread := own.load(name)
-		bucket, unmade := tx.CreateBucketIfNotExists(slotBucket(name, c.Slot))
+		bucket, unmade := tx.CreateBucketIfNotExists(to)
 		if err = cmp.Or(err, unread, unmade); err == nil {
 			err = apply(bucket, records)
 		}

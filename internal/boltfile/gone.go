@@ -21,6 +21,7 @@ var ErrGone = errors.New("the file was deleted, moved or replaced while it was i
 type watch struct {
 	path  string
 	file  fs.FileInfo // as it was opened; nil if it had gone by then
+	own   atomic.Bool // Open has opened it
 	users int         // watches.mu guards this
 
 	committing sync.Mutex

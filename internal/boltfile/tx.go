@@ -38,7 +38,9 @@ type DB struct {
 
 func wrap(db *bolt.DB, borrowed bool) *DB {
 	d := &DB{db: db, borrowed: borrowed}
-	d.watch, d.release = watchOf(db)
+	if d.watch, d.release = watchOf(db); !borrowed {
+		d.watch.own.Store(true)
+	}
 	return d
 }
 
@@ -47,6 +49,9 @@ func (d *DB) Lend() *bolt.DB { return d.db }
 
 // Borrow returns a file that stays its owner's to close.
 func Borrow(db *bolt.DB) *DB { return wrap(db, true) }
+
+// IsForeign reports whether the file is an application's, which may have buckets of any name.
+func (d *DB) IsForeign() bool { return !d.watch.own.Load() }
 
 // Close releases the file, unless it is borrowed.
 func (d *DB) Close() error {
