@@ -84,11 +84,12 @@ func (k DeviceKeys) Unlock(ctx context.Context) (count int, err error) {
 	drained := onlooker.incoming.eachArrival(ctx, true, func(arrived *clientcore.Arrived) (bool, error) {
 		patience.Renew(ctx, 0)
 		m := arrived.Message.Original()
-		if encapsulated, encrypted := secrecy.Encapsulated(m.Payload); encrypted {
-			if m.Stream != unlock.Stream || len(unlock.Secrets) == secrecy.MaxSecrets {
+		if secret, needed := key.Share(c.config.Network, &arrived.Message); needed {
+			// Mail that returns after a rollback comes out of its turn.
+			if m.Stream != unlock.Stream || m.Number() != unlock.Last+1 || len(unlock.Secrets) == secrecy.MaxSecrets {
 				send()
 			}
-			unlock.Stream, unlock.Last, unlock.Secrets = m.Stream, m.Number(), append(unlock.Secrets, key.Share(encapsulated))
+			unlock.Stream, unlock.Last, unlock.Secrets = m.Stream, m.Number(), append(unlock.Secrets, secret)
 		}
 		return true, nil
 	})

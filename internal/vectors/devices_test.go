@@ -203,7 +203,7 @@ func (v *deviceVectors) unlock(name string, list, locked *mail.KeyList, signer *
 	encapsulated, _ := secrecy.Encapsulated(payload)
 	u := secrecy.Unlock{Stream: incoming, Last: 1, Shared: shared, Secrets: []secrecy.Secret{{Encapsulated: encapsulated, Value: random}}}
 	if shared {
-		u.Secrets[0] = secrecy.PrivateOf(v.firm).Share(encapsulated)
+		u.Secrets[0], _ = secrecy.PrivateOf(v.firm).Share(n, &letter)
 	}
 	unlocks := own.Unlocking([8]byte{2})
 	payload, _ = u.Payload(n, signer, locked.Lock, unlocks, mail.Position{})

@@ -24,14 +24,20 @@ export class Opener {
 
   /** Yields the open letters among some messages, until those end. They must once the signal aborts. */
   async *follow(messages: AsyncGenerator<Mail, void>, signal: AbortSignal): AsyncGenerator<Mail, void> {
-    yield* this.locked.recall([], []); // an earlier call may have left some
+    yield* this.locked.resume();
     let next: Promise<IteratorResult<Mail, void>> | undefined;
     try {
       for (let polled = performance.now(); ; ) {
         const pause = new Deadline(Math.max(polled + lockedPoll - performance.now(), 0));
-        const step = await Promise.race([(next ??= messages.next()), pause.ended().then(() => undefined)]).finally(() => pause.end());
-        if (step?.done) return;
-        if (step) {
+        const waits = [(next ??= messages.next()), pause.ended().then(() => undefined)];
+        const settling = this.locked.settling?.then(() => "settle" as const);
+        const step = await Promise.race(settling ? [settling, ...waits] : waits).finally(() => pause.end());
+        if (step === "settle") {
+          yield* this.locked.settle();
+        } else if (step?.done) {
+          while (!signal.aborted && this.locked.settling) yield* this.locked.settle();
+          return;
+        } else if (step) {
           next = undefined;
           yield* this.locked.take(step.value);
         }

@@ -3,10 +3,10 @@
 
 import { hex } from "@scure/base";
 import type { Bulk } from "./bulk.js";
-import { greater } from "./counts.js";
-import { encapsulatedIn, type Identity, openFor, openWith, type Secret } from "./identity.js";
+import { beyond, greater } from "./counts.js";
+import { encapsulatedIn, fits, type Identity, isVoid, openFor, openWith, type Secret } from "./identity.js";
 import type { KeyList } from "./keylist.js";
-import { type Place, start, type Stream, streamID } from "./mail.js";
+import { type Place, type Position, start, type Stream, streamID } from "./mail.js";
 import { sleep } from "./patience.js";
 import { type KeyPair, primitives } from "./primitives.js";
 import type { Mail } from "./received.js";
@@ -14,6 +14,8 @@ import { Unlock } from "./secrets.js";
 import { originalOf } from "./sequel.js";
 import { fromOf, termsOf, unlocks } from "./signer.js";
 import { Spool, Spooled } from "./spool.js";
+import { baseOf } from "./turns.js";
+import { Unsettled } from "./unsettled.js";
 import { decode, type Hex, utf8 } from "./wire.js";
 
 /** Letters beyond so many bytes wait in the store. */
@@ -57,7 +59,7 @@ export class Ring {
     return data.length >= 32 && !this.locks.has(hex.encode(data.subarray(0, 32)));
   }
 
-  /** Returns the Unlock in a message, if its signer may give that. A sender unlocks its own letters, and the identity's key any. */
+  /** Returns the Unlock in a message, if that is true and its signer may give it. A sender unlocks its own letters, and the identity's key any. */
   async open({ data, place: { stream }, after }: Pick<Mail, "data" | "place" | "after">): Promise<Unlock | undefined> {
     const lock = this.locks.get(hex.encode(data.subarray(0, 32)));
     const text = lock && (await openWith(lock, [this.network, { stream, position: after }], data.subarray(32)));
@@ -65,7 +67,8 @@ export class Ring {
     if (!unlock || unlock.stream.recipient !== stream.recipient || unlocks(unlock.stream)) return undefined;
     const { key, grant } = termsOf(stream.sender);
     const byOwner = !grant && fromOf(stream.sender) === this.identity.key;
-    return byOwner || (!unlock.shared && termsOf(unlock.stream.sender).key === key) ? unlock : undefined;
+    if (!byOwner && (unlock.shared || termsOf(unlock.stream.sender).key !== key)) return undefined;
+    return unlock.shared || (await Promise.all(unlock.secrets.map(fits))).every(Boolean) ? unlock : undefined;
   }
 }
 
@@ -84,8 +87,14 @@ export interface Reading {
   identity: Identity;
   ring: Ring;
   bulk: Bulk;
-  /** Is left out for an onlooker. It says whether the device has acknowledged a place, as its sender names that. */
-  done?: (place: Place) => boolean;
+  /** Is left out for an onlooker. It says how far the device has acknowledged a stream. */
+  done?: (stream: Stream) => bigint;
+  /** Returns the sequels of a stream that the reading has met. */
+  sequels: (stream: Stream) => Stream[];
+  /** Hears of each letter that is yielded. */
+  had: (place: Place) => void;
+  /** Hears of letters in a row that have left the mailbox while they were held. */
+  missed: (after: Position, last: Place) => void;
 }
 
 const nameOf = (stream: Stream, enc: Hex): Hex => streamID(originalOf({ stream, position: start }).stream) + enc;
@@ -96,24 +105,30 @@ export class Locked {
   private readonly lines = new Map<Hex, Held[]>();
   /** By signer, in order, until the device is done with their letters. */
   private readonly taken = new Map<Hex, { acknowledge: Mail["acknowledge"]; unlock?: Unlock }[]>();
-  private readonly secrets = new Map<Hex, Secret>();
+  /** Those signers, by the signer of the letters that their first unlock waits for. */
+  private readonly needed = new Map<Hex, Set<Hex>>();
+  /** Each with the `last` of its unlock. */
+  private readonly secrets = new Map<Hex, Secret & { last: bigint }>();
   /** How far a quorum has said that some streams are acknowledged. */
   private readonly recalled = new Map<Hex, bigint>();
-  /** The locks that a fetching has not brought. */
-  private readonly unknown = new Set<Hex>();
+  /** By signer: how many missed letters its next is to report besides its own. */
+  private readonly untold = new Map<Hex, number>();
+  private readonly unsettled: Unsettled;
   private readonly spool: Spool;
   private inMemory = 0;
 
   constructor(private readonly reading: Reading) {
     this.spool = new Spool(reading.bulk);
+    this.unsettled = new Unsettled(reading.ring);
   }
 
   /** Takes a message whose turn has come, and yields the letters that are open now. */
   async *take(mail: Mail): AsyncGenerator<Mail> {
     const { stream } = mail.place;
     if (unlocks(stream)) {
-      await this.takeUnlock(mail);
-      return yield* this.release([...this.lines.keys()].filter((signer) => this.isOpen(this.lines.get(signer)![0]!)));
+      if (!this.unsettled.holds(mail)) return yield* this.release(await this.takeUnlock(mail));
+      while (this.unsettled.bytes > maxInMemory) yield* this.settle();
+      return;
     }
     const enc = encapsulatedIn(mail.data);
     const held: Held = { mail, size: mail.data.length, name: enc && nameOf(stream, enc) };
@@ -128,34 +143,68 @@ export class Locked {
     yield* this.release([stream.sender]);
   }
 
-  private async takeUnlock(mail: Mail): Promise<void> {
-    const [{ ring, done }, { sender }, lock] = [this.reading, mail.place.stream, hex.encode(mail.data.subarray(0, 32))];
-    if (ring.lacks(mail) && !this.unknown.has(lock)) await ring.fetch();
-    if (ring.lacks(mail)) this.unknown.add(lock);
-    const unlock = await ring.open(mail);
-    for (const { enc, value } of unlock?.secrets ?? []) {
-      const name = nameOf(unlock!.stream, enc);
-      if (!this.secrets.get(name)?.shared) this.secrets.set(name, { value, shared: unlock!.shared });
-    }
-    if (!done) return;
-    if (!this.taken.has(sender)) this.taken.set(sender, []);
-    this.taken.get(sender)!.push({ acknowledge: mail.acknowledge, unlock });
-    await this.acknowledgeUnlocks();
+  /** Resolves once `settle` need not wait. It is undefined unless some unlocks wait for the lists. */
+  get settling(): Promise<void> | undefined {
+    return this.unsettled.due;
   }
 
-  private isOpen = ({ name }: Held): boolean => name === undefined || this.secrets.has(name);
+  /** Takes the unlocks that have waited for one fetching of the lists, and yields the letters that are open now. */
+  async *settle(): AsyncGenerator<Mail> {
+    const signers = new Set<Hex>();
+    for (const mail of await this.unsettled.settle()) for (const signer of await this.takeUnlock(mail)) signers.add(signer);
+    yield* this.release([...signers]);
+  }
+
+  /** Returns the signer of the letters that it opens, if there is one. */
+  private async takeUnlock(mail: Mail): Promise<Hex[]> {
+    const [{ sender }, unlock] = [mail.place.stream, await this.reading.ring.open(mail)];
+    for (const { enc, value } of unlock?.secrets ?? []) {
+      const name = nameOf(unlock!.stream, enc);
+      const known = this.secrets.get(name);
+      if (known && !isVoid(known)) continue;
+      this.secrets.set(name, { value, shared: unlock!.shared, last: greater(unlock!.last, known?.last ?? 0n) });
+    }
+    if (this.reading.done) {
+      if (!this.taken.has(sender)) this.taken.set(sender, []);
+      if (this.taken.get(sender)!.push({ acknowledge: mail.acknowledge, unlock }) === 1) await this.acknowledgeUnlocks(sender);
+    }
+    return unlock ? [unlock.stream.sender] : [];
+  }
+
+  private isOpen({ name, mail }: Held): boolean {
+    if (name === undefined) return true;
+    const secret = this.secrets.get(name);
+    // A later message with the same key may be a ciphertext.
+    return secret !== undefined && (!isVoid(secret) || originalOf(mail.place).position.number <= secret.last);
+  }
 
   private isGone = ({ stream, position }: Place): boolean => position.number <= (this.recalled.get(streamID(stream)) ?? 0n);
 
   private async *release(signers: Hex[]): AsyncGenerator<Mail> {
     for (const signer of signers) {
       const line = this.lines.get(signer) ?? [];
-      while (line[0] && (this.isOpen(line[0]) || this.isGone(line[0].mail.place))) {
+      for (await this.dropGone(signer, line); line[0] && this.isOpen(line[0]); await this.dropGone(signer, line)) {
         const held = line.shift()!;
         if (line.length === 0) this.lines.delete(signer);
-        const data = await this.dataOf(held);
-        if (!this.isGone(held.mail.place)) yield await this.open(held, data);
+        yield await this.open(held, await this.dataOf(held));
       }
+    }
+  }
+
+  /** Drops the first letters of a line as far as they have left the mailbox. Those are missed. */
+  private async dropGone(signer: Hex, line: Held[]): Promise<void> {
+    const kept = line.findIndex(({ mail }) => !this.isGone(mail.place));
+    const gone = line.splice(0, kept < 0 ? line.length : kept);
+    if (gone.length > 0 && line.length === 0) this.lines.delete(signer);
+    let after: Position | undefined;
+    for (const [at, held] of gone.entries()) {
+      const [{ mail }, next] = [held, gone[at + 1]?.mail];
+      await this.dataOf(held);
+      this.untold.set(signer, (this.untold.get(signer) ?? 0) + mail.missed + 1);
+      after ??= mail.after;
+      if (next?.after.hash === mail.place.position.hash && streamID(next.place.stream) === streamID(mail.place.stream)) continue;
+      this.reading.missed(after, mail.place);
+      after = undefined;
     }
   }
 
@@ -171,23 +220,41 @@ export class Locked {
     const [{ network, identity }, secret] = [this.reading, name && this.secrets.get(name)];
     const opened = secret && (await openFor(network, identity.key, { stream: mail.place.stream, position: mail.after }, data, secret));
     if (name) this.secrets.delete(name);
-    const acknowledge = () => mail.acknowledge().then(() => this.acknowledgeUnlocks());
-    return { ...mail, data: opened || data, encrypted: Boolean(opened), acknowledge };
+    const { sender } = mail.place.stream;
+    const missed = mail.missed + (this.untold.get(sender) ?? 0);
+    this.untold.delete(sender);
+    this.reading.had(mail.place);
+    const acknowledge = () => mail.acknowledge().then(() => this.acknowledgeUnlocksOf(sender));
+    return { ...mail, data: opened || data, encrypted: Boolean(opened), missed, acknowledge };
   }
 
-  /** Acknowledges each signer's first unlocks, as far as they are needed no longer. */
-  private async acknowledgeUnlocks(): Promise<void> {
-    const isSpent = ({ stream, last: number }: Unlock) => {
-      const place = { stream, position: { ...start, number } };
-      return this.isGone(place) || this.reading.done!(place);
-    };
-    for (const [signer, all] of this.taken) {
-      const needed = all.findIndex(({ unlock }) => unlock && !isSpent(unlock));
-      const spent = all.splice(0, needed < 0 ? all.length : needed);
-      if (all.length === 0) this.taken.delete(signer);
-      for (const { unlock } of spent) for (const { enc } of unlock?.secrets ?? []) this.secrets.delete(nameOf(unlock!.stream, enc));
-      await spent.at(-1)?.acknowledge();
+  /** Whether the device is done with each letter of an unlock. Those in the gap before a sequel may yet return. */
+  private isSpent({ stream, last, secrets }: Unlock): boolean {
+    let reached = beyond(last, BigInt(secrets.length));
+    for (const name of [stream, ...this.reading.sequels(stream)].sort((a, b) => Number(baseOf(a) - baseOf(b)))) {
+      const done = greater(this.reading.done!(name), this.recalled.get(streamID(name)) ?? 0n);
+      if (baseOf(name) <= reached) reached = greater(reached, baseOf(name) + done);
     }
+    return reached >= last;
+  }
+
+  /** Looks again at the unlocks that wait for one signer's letters. */
+  private async acknowledgeUnlocksOf(writer: Hex): Promise<void> {
+    const signers = this.needed.get(writer) ?? [];
+    this.needed.delete(writer);
+    for (const signer of signers) await this.acknowledgeUnlocks(signer);
+  }
+
+  /** Acknowledges a signer's first unlocks, as far as they are needed no longer. */
+  private async acknowledgeUnlocks(signer: Hex): Promise<void> {
+    const all = this.taken.get(signer) ?? [];
+    const needed = all.findIndex(({ unlock }) => unlock && !this.isSpent(unlock));
+    const spent = all.splice(0, needed < 0 ? all.length : needed);
+    const writer = all[0]?.unlock!.stream.sender;
+    if (writer) this.needed.set(writer, (this.needed.get(writer) ?? new Set<Hex>()).add(signer));
+    else this.taken.delete(signer);
+    for (const { unlock } of spent) for (const { enc } of unlock?.secrets ?? []) this.secrets.delete(nameOf(unlock!.stream, enc));
+    await spent.at(-1)?.acknowledge();
   }
 
   /** The places of the letters that are held. */
@@ -198,13 +265,19 @@ export class Locked {
   /** The streams that may have left the mailbox, though a letter or an unlock waits for them. */
   get doubtful(): Stream[] {
     const opened = [...this.taken.values()].flat().flatMap(({ unlock }) => unlock?.stream ?? []);
-    return [...this.places.map(({ stream }) => stream), ...opened];
+    return [...this.places.map(({ stream }) => stream), ...opened, ...opened.flatMap(this.reading.sequels)];
   }
 
   /** Takes a quorum's word on how far some of those are acknowledged, and yields the letters that are open now. */
   async *recall(streams: Stream[], numbers: bigint[]): AsyncGenerator<Mail> {
     streams.map(streamID).forEach((id, at) => this.recalled.set(id, greater(this.recalled.get(id) ?? 0n, numbers[at]!)));
-    if (this.reading.done) await this.acknowledgeUnlocks();
+    const signers = [...new Set(streams.map(({ sender }) => sender))];
+    for (const signer of signers) await this.acknowledgeUnlocksOf(signer);
+    yield* this.release(signers);
+  }
+
+  /** Yields the open letters that an earlier call has left. */
+  async *resume(): AsyncGenerator<Mail> {
     yield* this.release([...this.lines.keys()]);
   }
 

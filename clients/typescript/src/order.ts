@@ -96,6 +96,8 @@ export class Order {
   private readonly midFile = new Map<Hex, bigint>();
   /** How far the section says that some streams were acknowledged when this reading last asked. */
   readonly recalled = new Map<Hex, bigint>();
+  /** A device holds what is handed out until it is open, and only then notes it in `handed`. */
+  holdsLetters = false;
   /** The reading has stopped waiting for a quorum. */
   unchecked = false;
   /** All mail from before the reading has been handed out. A source forgets old streams, so its certificates tell of the others only then. */
@@ -130,7 +132,7 @@ export class Order {
   private attempt?: Deadline;
 
   /** It starts from the streams that are acknowledged, and from each sender's gaps. */
-  constructor(acknowledged: Iterable<Cursor>, allGaps: Iterable<[Hex, Gaps]> = [], private readonly handed = new Handed()) {
+  constructor(acknowledged: Iterable<Cursor>, allGaps: Iterable<[Hex, Gaps]> = [], readonly handed = new Handed()) {
     for (const [sender, gaps] of allGaps) Object.assign(this.sender(sender), { gaps, missed: gaps.told });
     for (const { stream, position, trail = "", rank, top = 0n } of acknowledged) {
       this.turns.note(stream, rank, top);
@@ -452,6 +454,21 @@ export class Order {
     return { places: [...stretches.slice(0, Math.max(at, 0)), { stream, position }], gaps: stretches[at]?.gaps ?? noGaps };
   }
 
+  /** Counts some letters in a row as missed, which were handed out, and have left the mailbox while they were held. */
+  takeBack(after: Position, { stream, position }: Place): void {
+    const [id, from, count] = [streamID(stream), this.sender(stream.sender), position.number - after.number];
+    const at = from.stretches.findIndex((end) => end.stream.nonce === stream.nonce && end.position.number >= position.number);
+    if (at < 0) return;
+    const before = { stream, position: after, gaps: from.stretches[at]!.gaps };
+    for (const each of [from, ...from.stretches.slice(at)]) {
+      each.gaps = { skipped: each.gaps.skipped + count, told: each.gaps.told + count };
+    }
+    from.stretches.splice(at, 0, before);
+    from.missed += count;
+    const skips = [...(this.skips.get(id) ?? []), { after: after.number, to: position.number }];
+    this.skips.set(id, skips.sort((a, b) => Number(a.to - b.to)));
+  }
+
   /** Returns and forgets the skips before a place that has been acknowledged. */
   takeSkips({ stream, position }: Place): Skip[] {
     const skips = this.skips.get(streamID(stream)) ?? [];
@@ -509,7 +526,7 @@ export class Order {
     if (this.salts.has(mail)) this.midFile.set(id, this.salts.get(mail)!);
     else this.midFile.delete(id);
     this.moveTo(id, position);
-    if (!unlocks(stream)) this.handed.note(mail.place);
+    if (!unlocks(stream) && (repeat || !this.holdsLetters)) this.handed.note(mail.place);
     return handed;
   }
 

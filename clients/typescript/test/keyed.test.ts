@@ -157,7 +157,20 @@ describe("beside devices that have keys of their own", { timeout: 600_000 }, () 
       for await (const mail of device.receive({ untilEmpty: true })) got.push(text(mail));
     }, LockedError);
     await device.discard((from) => from === stranger.identity.toString());
-    assert.deepEqual([got, (await drain(device)).map(text)], [["open"], ["open"]]);
+    assert.deepEqual([got, (await drain(device)).map(text), await device.missed()], [["open"], ["open"], 1]);
+  });
+
+  test("a discard leaves the identity's unlocks, and a device reads behind its own cursor with a new store", async (t) => {
+    const [firm, partner] = [await firmWith("f", "f1"), await open(t, new Identity())];
+    await partner.send(firm.toString(), "kept");
+    const identity = await deviceOf("f");
+    const first = await open(t, identity);
+    await first.discard((from) => from !== partner.identity.toString());
+    const [kept] = await drain(first);
+    await kept!.acknowledge();
+    await first.flush();
+    await partner.send(firm.toString(), "later");
+    assert.deepEqual([kept!, ...(await drain(await open(t, identity)))].map(text), ["kept", "later"]);
   });
 
   test("a reader with the identity's own key shares the mail with a device, and sees no unlock", async (t) => {

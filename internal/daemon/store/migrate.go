@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the disk format. Whoever raises it adds a migration.
-const Version = 8
+const Version = 9
 
 // firstReleased is the oldest disk format that must open.
 const firstReleased = 2
@@ -30,6 +30,7 @@ var migrations = map[int]migration{
 	6: func(kv.Store) {},
 	// Format 8 also adds lifts to boxes, and a record of reads, which starts empty.
 	7: stream.RebuildPasts,
+	8: stream.RebuildPasts,
 }
 
 // migrationsFrom returns the steps from a store's format to Version.

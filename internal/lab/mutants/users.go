@@ -34,7 +34,7 @@ func userMutants() []mutant {
 		simulated("TestCopiesOfAGateway"), "has made a second message",
 	}, {
 		"users: a discard takes every sender's mail", core + "mailbox.go",
-		" && in.Which(unread)", "",
+		" && in.Which(u) }", " }",
 		users, "P3 at",
 	}, {
 		"users: a new rule leaves the old one", core + "mailbox.go",

@@ -54,7 +54,9 @@ func (h *holdings) checkBoxes(n *Node) {
 			w.fail(Genuine, "%v has a rank in %s that its sender never signed", n, describeBox(e))
 		}
 		if e.Box == mail.Outbox && (e.Released.Number > 0 || e.Doubt == stream.Unconfirmed) && !e.Stream.IsRule() {
-			pasts[mail.Stream{Sender: e.Stream.Sender, Recipient: e.Stream.Recipient}]++
+			pair := e.Stream
+			pair.Nonce = [8]byte{}
+			pasts[pair]++
 		}
 	}
 	for pair, count := range pasts {

@@ -28,13 +28,14 @@ type firm struct {
 
 // firmLetter is found by its salt.
 type firmLetter struct {
-	id       int
-	from     *party
-	to       *party // the owner stands for the firm
-	written  time.Duration
-	last     mail.Message
-	accepted bool
-	read     map[*party]bool
+	id        int
+	from      *party
+	to        *party // the owner stands for the firm
+	written   time.Duration
+	last      mail.Message
+	accepted  bool
+	discarded bool // it may have been
+	read      map[*party]bool
 }
 
 func (l *firmLetter) String() string {
@@ -187,7 +188,7 @@ func (f *firm) complaint() string {
 			readers = f.present()
 		}
 		for _, p := range readers {
-			owed := (l.accepted || !l.from.removing) && l.written >= p.since
+			owed := (l.accepted || !l.from.removing) && l.written >= p.since && !l.discarded
 			if owed && !l.read[p] {
 				return fmt.Sprintf("%s has not read %v: %v", p.name, l, p.reading.Trouble())
 			}

@@ -88,14 +88,18 @@ func (p *party) start() {
 // restart kills the client, once it is between turns, and starts another from its records.
 func (p *party) restart() {
 	p.between(func() {
-		p.away = true
-		for _, id := range slices.Sorted(maps.Keys(p.calls)) {
-			p.calls[id].hangUp()
-		}
+		p.kill()
 		if p.start(); p == p.f.owner && p.f.edit != nil {
 			p.f.edit()
 		}
 	})
+}
+
+func (p *party) kill() {
+	p.away = true
+	for _, id := range slices.Sorted(maps.Keys(p.calls)) {
+		p.calls[id].hangUp()
+	}
 }
 
 func (p *party) between(job func()) {
@@ -193,9 +197,9 @@ func (f *firm) attested(a *mail.Attestation) {
 
 // share unlocks a message that the owner has found.
 func (p *party) share(m *mail.Message) {
-	key, _ := secrecy.Encapsulated(m.Payload)
+	secret, _ := secrecy.PrivateOf(p.secret).Share(p.f.w.Network, m)
 	unlock := secrecy.Unlock{Stream: m.Stream, Last: m.Number(), Shared: true}
-	unlock.Secrets = append(unlock.Secrets, secrecy.PrivateOf(p.secret).Share(key))
+	unlock.Secrets = append(unlock.Secrets, secret)
 	p.input(clientcore.SendUnlock{Identity: p.identity, Lock: p.lock, Unlock: unlock}, clientcore.Next{Task: p.reading})
 }
 

@@ -71,7 +71,7 @@ func NewAssembler(n *chain.Network, id *Identity, host FileHost) *Assembler {
 	one := func(proof Proof) assembler {
 		return assembler{
 			proof: proof, network: n, identity: id, host: host, unfinished: map[mail.Stream]*incoming{},
-			missed: map[quorum.PublicKey]uint64{}, lost: map[quorum.PublicKey]uint64{},
+			missed: map[mail.Writer]uint64{}, lost: map[mail.Writer]uint64{},
 		}
 	}
 	both := &Assembler{one(BySection), one(BySender)}
@@ -114,10 +114,10 @@ type assembler struct {
 	host       FileHost
 	attested   *assembler // of what the section attests, if this one is not
 	unfinished map[mail.Stream]*incoming
-	missed     map[quorum.PublicKey]uint64 // that parts have reported, until the sender's next letter
-	lost       map[quorum.PublicKey]uint64 // likewise
-	taken      int                         // parts, since the unfinished files were sifted
-	doubtful   []mail.Stream               // that are due to be sifted
+	missed     map[mail.Writer]uint64 // that parts have reported, until the sender's next letter
+	lost       map[mail.Writer]uint64 // likewise
+	taken      int                    // parts, since the unfinished files were sifted
+	doubtful   []mail.Stream          // that are due to be sifted
 }
 
 // streams returns those of the unfinished files, in a fixed order.
@@ -139,7 +139,7 @@ type incoming struct {
 }
 
 func (a *assembler) open(l *Letter) (whole bool, err error) {
-	stream, from := l.Message.Stream, l.Message.Stream.Sender
+	stream, from := l.Message.Stream, l.Message.Stream.Writer()
 	part, enveloped := mail.ParsePart(l.Payload)
 	if enveloped && part.Index > 0 && a.unfinished[stream] == nil {
 		a.crossGap(&l.Message, &part)

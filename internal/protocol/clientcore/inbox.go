@@ -48,7 +48,7 @@ type inbox struct {
 	m        *Machine
 	identity *Identity
 	cursors  map[mail.Stream]cursor
-	senders  map[quorum.PublicKey]*correspondent
+	senders  map[mail.Writer]*correspondent
 	missed   uint64                        // the highest that a CountMissed has given
 	sequels  map[mail.Stream][]mail.Stream // by their original stream
 	// unconfirmed are the streams whose acknowledgements no quorum is known to have on disk.
@@ -78,11 +78,11 @@ type inbox struct {
 func (m *Machine) inboxOf(id *Identity) *inbox {
 	if id.inbox == nil {
 		id.inbox = &inbox{
-			m: m, identity: id, cursors: map[mail.Stream]cursor{}, senders: map[quorum.PublicKey]*correspondent{},
+			m: m, identity: id, cursors: map[mail.Stream]cursor{}, senders: map[mail.Writer]*correspondent{},
 			unconfirmed: map[mail.Stream]bool{}, salvaged: map[mail.Stream]mail.Position{},
 			sequels: map[mail.Stream][]mail.Stream{}, spreading: map[mail.Stream]time.Time{},
 			lacking: map[mail.Stream]time.Time{}, list: listCheck{next: map[mail.Stream]mail.Position{}},
-			rules: senderRules{blocked: map[quorum.PublicKey]bool{}},
+			rules: senderRules{blocked: map[mail.Writer]bool{}},
 		}
 		if !id.Grant.IsZero() {
 			id.inbox.locks = newLocks(id.inbox)
@@ -104,8 +104,7 @@ func (in *inbox) restore(r Record) error {
 	}
 	in.cursors[stream] = at
 	in.noteSequel(stream)
-	in.sender(stream.Sender).passed += saved.acked.Number
-	in.sender(stream.Sender).unlocks = stream.Unlocks
+	in.sender(stream).passed += saved.acked.Number
 	return err
 }
 
@@ -233,8 +232,9 @@ func excuses(n *chain.Network, ack *mail.Ack, own recipient, stream mail.Stream,
 		return false
 	case ack.Dropped:
 		return true
-	case !ack.Grant.IsZero():
-		return ack.Passes() && ack.Grant == own.grant && ack.CheckDevice(n) == nil
+	case !ack.Grant.IsZero(): // a device's cursor outlasts its grant
+		sameKey := !own.grant.IsZero() && ack.Grant.Terms().Device == own.grant.Terms().Device
+		return ack.Passes() && sameKey && ack.CheckDevice(n) == nil
 	case ack.Device == own.device:
 		return ack.CheckDevice(n) == nil
 	}

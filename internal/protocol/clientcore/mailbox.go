@@ -2,9 +2,11 @@ package clientcore
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -85,9 +87,35 @@ func (in HasMore) apply(m *Machine) {
 	}), b.succeed)
 }
 
+// An unlock is signed after its letters have receipts. So a drop of letters that begins once an unlock has been listed
+// covers all that this opens. Any other unlock stays, until the devices find that its letters have gone. So do those
+// of the identity's own key, which open anyone's letters.
 func (in Discard) apply(m *Machine) {
-	b := m.mailboxFor(in.Task, in.Identity)
-	b.drop(call.List{}, func(unread *call.Unread) bool { return !unread.Stream.IsRule() && in.Which(unread) }, b.succeed)
+	b, listed := m.mailboxFor(in.Task, in.Identity), map[StreamEnd]bool{}
+	letters := func(u *call.Unread) bool { return !u.Stream.IsRule() && !u.Stream.Unlocks && in.Which(u) }
+	b.poll(byQuorum(func(l *lister, done func(error)) {
+		var unlocks []StreamEnd
+		b.dropAt(l, call.List{}, func(u *call.Unread) bool {
+			if u.Stream.Unlocks && !secrecy.ByOwner(&u.Stream) && in.Which(u) {
+				unlocks = append(unlocks, StreamEnd{u.Stream, u.Head})
+			}
+			return letters(u)
+		}, func(err error) {
+			for i := 0; err == nil && i < len(unlocks); i++ {
+				listed[unlocks[i]] = true
+			}
+			done(err)
+		})
+	}), func() {
+		if len(listed) == 0 {
+			b.succeed()
+			return
+		}
+		spent := maps.Clone(listed)
+		b.drop(call.List{}, letters, func() {
+			b.drop(call.List{}, func(u *call.Unread) bool { return spent[StreamEnd{u.Stream, u.Head}] }, b.succeed)
+		})
+	})
 }
 
 func (in SetRule) apply(m *Machine) {

@@ -45,7 +45,7 @@ func (m *Machine) HeldBack(id *Identity) (count uint64) {
 
 // doubts reports whether a quorum must be asked about a run's sender, though it has been asked about the stream.
 func (s *screen) doubts(b *batch, run *call.Run) bool {
-	sender := run.Attestation.Stream.Sender
+	sender := run.Attestation.Stream.Writer()
 	return run.Blocked != s.r.rules.blocked[sender] && !b.ruled[sender]
 }
 
@@ -71,19 +71,19 @@ func (s *screen) tally(roster quorum.Roster, acked []call.Number) (tally, *ruleT
 
 // note takes the answer about some streams, and returns the senders that have been blocked or unblocked since the last.
 // A block takes a whole quorum. That shares an honest member with any that has undone it, so a drain misses no mail.
-func (s *screen) note(streams []mail.Stream, blocks *ruleTally) (changed map[quorum.PublicKey]bool) {
-	changed = map[quorum.PublicKey]bool{}
+func (s *screen) note(streams []mail.Stream, blocks *ruleTally) (changed map[mail.Writer]bool) {
+	changed = map[mail.Writer]bool{}
 	rules := &s.r.rules
 	for i, stream := range streams {
 		blocked := blocks.count(i) >= blocks.roster.Quorum()
-		if blocked == rules.blocked[stream.Sender] {
+		if blocked == rules.blocked[stream.Writer()] {
 			continue
 		}
-		changed[stream.Sender] = true
+		changed[stream.Writer()] = true
 		if blocked {
-			rules.blocked[stream.Sender] = true
+			rules.blocked[stream.Writer()] = true
 		} else {
-			delete(rules.blocked, stream.Sender)
+			delete(rules.blocked, stream.Writer())
 		}
 	}
 	return changed

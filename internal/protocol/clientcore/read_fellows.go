@@ -21,7 +21,7 @@ func (f *fellows) note(in *inbox, letter *Signed) {
 	if !noted && name.Grant.IsZero() {
 		return
 	}
-	if own := in.senders[name.From()]; !noted && own != nil {
+	if own := in.senders[mail.Writer(name.From())]; !noted && own != nil {
 		for _, s := range own.unacked {
 			ends = append(ends, StreamEnd{s.stream, s.end})
 		}

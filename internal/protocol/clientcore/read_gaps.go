@@ -65,7 +65,7 @@ func (r *reader) place(letter *Signed) (p placement) {
 // Letters that two clients send at once may pass each other too, so a lower rank alone does not show that.
 func (r *reader) overtaken(letter *Signed) bool {
 	stream := letter.Message.Stream
-	rank, top := max(letter.Message.Rank, r.cursors[stream].rank), r.sender(stream.Sender).top
+	rank, top := max(letter.Message.Rank, r.cursors[stream].rank), r.sender(stream).top
 	if rank == 0 || rank >= top {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -35,10 +36,10 @@ func (e *LockedError) Unwrap() error { return ErrIncomplete }
 // locked is the mail that one reading holds.
 type locked struct {
 	r       *reader
-	lines   map[quorum.PublicKey]*lockedLine
+	lines   map[mail.Writer]*lockedLine
 	to      map[mail.Stream]mail.Position // how far each stream is held
 	bytes   int
-	stirred []quorum.PublicKey // whose first letters may be open now
+	stirred []mail.Writer // whose first letters may be open now
 	poll    timer.Timer
 }
 
@@ -47,7 +48,6 @@ type locked struct {
 type lockedLine struct {
 	letters []Signed
 	dropped bool
-	fetch   int // of the lists, after which the first letter is waited for no longer, if it is an unlock
 }
 
 // lockedDrain is a drain that has been complete but for letters that were held. It outlasts its readers.
@@ -59,10 +59,10 @@ type lockedDrain struct {
 }
 
 // isShut reports whether a letter cannot be yielded yet. An unlock waits for a fetching of the lists.
-func (h *locked) isShut(letter *Signed, fetch int) bool {
+func (h *locked) isShut(letter *Signed) bool {
 	l, m := h.r.locks, &letter.Message
 	if m.Stream.Unlocks {
-		return l.ring.Lacks(m) && (fetch == 0 || l.ended < fetch)
+		return l.ring.Lacks(m) && letter.Position.Number > l.settled[m.Stream]
 	}
 	_, encrypted := nameOfSecret(m)
 	return encrypted && l.secretFor(m) == nil
@@ -73,7 +73,7 @@ func (h *locked) holds(letter *Signed) bool {
 	if h.r.locks == nil || letter.Position.Number <= h.r.cursors[letter.Message.Stream].yielded.Number {
 		return false
 	}
-	return h.lines[letter.Message.Stream.Sender] != nil || h.isShut(letter, 0)
+	return h.lines[letter.Message.Stream.Writer()] != nil || h.isShut(letter)
 }
 
 // hold takes such a letter, and reports whether it was new.
@@ -83,12 +83,12 @@ func (h *locked) hold(letter *Signed) bool {
 		return false
 	}
 	if h.lines == nil {
-		h.lines, h.to = map[quorum.PublicKey]*lockedLine{}, map[mail.Stream]mail.Position{}
+		h.lines, h.to = map[mail.Writer]*lockedLine{}, map[mail.Stream]mail.Position{}
 	}
-	line := h.lines[name.Sender]
+	line := h.lines[name.Writer()]
 	if line == nil {
 		line = new(lockedLine)
-		h.lines[name.Sender] = line
+		h.lines[name.Writer()] = line
 	}
 	if h.to[name] = letter.Position; !line.dropped {
 		line.letters, h.bytes = append(line.letters, *letter), h.bytes+heldSize(letter)
@@ -96,8 +96,8 @@ func (h *locked) hold(letter *Signed) bool {
 	if h.bytes > maxParked && !line.dropped {
 		h.shed(line)
 	}
-	if name.Unlocks && line.fetch == 0 {
-		line.fetch = h.r.locks.fetch()
+	if name.Unlocks && h.isShut(letter) {
+		h.r.locks.settle(name, letter.Position.Number)
 	}
 	h.pollSoon()
 	return true
@@ -120,17 +120,15 @@ func stirLocked(r *reader) {
 	if r == nil || len(r.locked.lines) == 0 {
 		return
 	}
-	byKey := func(a, b quorum.PublicKey) int { return slices.Compare(a[:], b[:]) }
+	byKey := func(a, b mail.Writer) int { return slices.Compare(a[:], b[:]) }
 	r.locked.stirred = slices.SortedFunc(maps.Keys(r.locked.lines), byKey)
 	r.m.soon(waiter{scope: &r.life, then: func(error) { r.work() }})
 }
 
-// stirFor follows an unlock that has come in some stream. The identity's own key may have unlocked anyone's mail.
-func (h *locked) stirFor(name mail.Stream) {
-	if name.Owner(mail.Outbox) == name.Recipient {
-		stirLocked(h.r)
-	} else if h.lines[name.Signer()] != nil {
-		h.stirred = append(h.stirred, name.Signer())
+// stirFor follows a message that has come in a stream that Unlocks. The unlock is nil if that opens nothing.
+func (h *locked) stirFor(name mail.Stream, unlock *secrecy.Unlock) {
+	if unlock != nil {
+		h.stirred = append(h.stirred, unlock.Stream.Writer())
 	}
 	if h.r.locks != nil && len(h.r.locks.unacked[name]) > 0 {
 		h.pollSoon()
@@ -141,7 +139,7 @@ func (h *locked) stirFor(name mail.Stream) {
 func (h *locked) next() {
 	sender := h.stirred[0]
 	line := h.lines[sender]
-	if line == nil || h.isShut(&line.letters[0], line.fetch) {
+	if line == nil || h.isShut(&line.letters[0]) {
 		h.stirred = h.stirred[1:]
 		return
 	}
@@ -155,10 +153,8 @@ func (h *locked) next() {
 	if name := letter.Message.Stream; h.to[name] == letter.Position {
 		delete(h.to, name)
 	}
-	if line.fetch = 0; len(line.letters) == 0 {
+	if len(line.letters) == 0 {
 		delete(h.lines, sender)
-	} else if next := &line.letters[0]; next.Message.Stream.Unlocks && h.isShut(next, 0) {
-		line.fetch = h.r.locks.fetch()
 	}
 	if !handoutOf(h.r).hasRecalled(&letter) {
 		handoutOf(h.r).yield(&letter)

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,15 +18,15 @@ import (
 type locks struct {
 	in      *inbox
 	ring    secrecy.Ring
-	secrets map[secretName]secrecy.Secret
+	secrets map[secretName]heldSecret
 	unacked map[mail.Stream][]takenUnlock // by the stream that has brought them, in order
 	needed  map[mail.Stream][]mail.Stream // those streams, by the stream that their first unlock opens
 
-	// begun counts the fetchings of the lists that were for the ring's sake, and ended is the last that has brought any.
-	begun, ended int
-	fetching     bool
-	fetchAgain   bool
-	fetched      time.Time
+	// An unlock whose lock the ring lacks waits for one fetching of the lists that begins after it has come. These say
+	// up to which number each stream's unlocks wait for the next fetching, and have had theirs.
+	unsettled, settled map[mail.Stream]uint64
+	fetching           bool
+	fetched            time.Time
 
 	drain lockedDrain
 }
@@ -34,6 +35,11 @@ type locks struct {
 type secretName struct {
 	stream       mail.Stream
 	encapsulated secrecy.Public
+}
+
+type heldSecret struct {
+	secrecy.Secret
+	last uint64 // of its unlock
 }
 
 // nameOfSecret returns what opens a message, or reports that the message is not encrypted.
@@ -49,8 +55,9 @@ type takenUnlock struct {
 
 func newLocks(in *inbox) *locks {
 	return &locks{
-		in: in, ring: secrecy.Ring{}, secrets: map[secretName]secrecy.Secret{},
+		in: in, ring: secrecy.Ring{}, secrets: map[secretName]heldSecret{},
 		unacked: map[mail.Stream][]takenUnlock{}, needed: map[mail.Stream][]mail.Stream{},
+		unsettled: map[mail.Stream]uint64{}, settled: map[mail.Stream]uint64{},
 	}
 }
 
@@ -60,10 +67,12 @@ func (l *locks) secretFor(m *mail.Message) *secrecy.Secret {
 		return nil
 	}
 	name, _ := nameOfSecret(m)
-	if secret, known := l.secrets[name]; known {
-		return &secret
+	held, known := l.secrets[name]
+	later := m.Stream.OriginalPosition(m.After).Number >= held.last
+	if !known || held.IsVoid() && later { // a later message with the same key may be a ciphertext
+		return nil
 	}
-	return nil
+	return &held.Secret
 }
 
 // takeLists takes the secrets in the identity's lists.
@@ -74,13 +83,18 @@ func (l *locks) takeLists(lists mail.KeyLists) {
 	stirLocked(l.in.reader)
 }
 
-// fetch asks for the lists, and returns the count of a fetching that begins from now on.
-func (l *locks) fetch() int {
+// settle has the lists fetched for an unlock that has come.
+func (l *locks) settle(name mail.Stream, number uint64) {
+	l.unsettled[name] = max(l.unsettled[name], number)
+	l.fetch()
+}
+
+// fetch asks for the lists, unless that is under way.
+func (l *locks) fetch() {
 	if l.fetching {
-		l.fetchAgain = true
-		return l.begun + 1
+		return
 	}
-	l.begun, l.fetching, l.fetchAgain = l.begun+1, true, false
+	l.fetching = true
 	b := l.in.background(func(err error) {
 		l.fetching = false
 		if r := l.in.reader; r != nil {
@@ -88,43 +102,49 @@ func (l *locks) fetch() int {
 		}
 	})
 	l.in.m.steps.after(b.task, l.fetched.Add(relistPause).Sub(l.in.m.now), func() {
+		waiting := l.unsettled
+		l.unsettled = map[mail.Stream]uint64{}
 		deviceEditor{b}.fetchListing(func(agreed listing) {
 			if l.fetching, l.fetched = false, l.in.m.now; len(agreed.keyLists()) > 0 {
-				l.ended = l.begun
+				for name, number := range waiting {
+					l.settled[name] = max(l.settled[name], number)
+				}
 			}
-			if b.succeed(); l.fetchAgain {
+			if b.succeed(); len(l.unsettled) > 0 {
 				l.fetch()
 			}
 		})
 	})
-	return l.begun
 }
 
 // doubt has a quorum asked, if a member says that the device has been removed.
 func (l *locks) doubt(refusal error) {
-	if l != nil && errors.Is(refusal, mail.ErrRemoved) && !l.fetching {
+	if l != nil && errors.Is(refusal, mail.ErrRemoved) {
 		l.fetch()
 	}
 }
 
-// takeUnlock takes a verified message of a stream that Unlocks, which the cursor has just passed.
-func takeUnlock(in *inbox, letter *Signed) {
+// takeUnlock takes a verified message of a stream that Unlocks, which the cursor has just passed. It returns the
+// unlock, unless that opens nothing here.
+func takeUnlock(in *inbox, letter *Signed) *secrecy.Unlock {
 	name, l := letter.Message.Stream, in.locks
 	if l == nil { // the identity's own key opens all mail
 		ackUnlock(in, name, letter.Position)
-		return
+		return nil
 	}
 	unlock := l.ring.Open(in.m.network, &letter.Message)
 	if unlock != nil {
 		for _, secret := range unlock.Secrets {
-			if key := (secretName{unlock.Stream, secret.Encapsulated}); !l.secrets[key].Shared {
-				l.secrets[key] = secret
+			key := secretName{unlock.Stream, secret.Encapsulated}
+			if held, known := l.secrets[key]; !known || held.IsVoid() {
+				l.secrets[key] = heldSecret{secret, max(held.last, unlock.Last)}
 			}
 		}
 	}
 	if l.unacked[name] = append(l.unacked[name], takenUnlock{letter.Position, unlock}); len(l.unacked[name]) == 1 {
 		l.release(name, nil)
 	}
+	return unlock
 }
 
 func ackUnlock(in *inbox, name mail.Stream, position mail.Position) {
@@ -133,15 +153,18 @@ func ackUnlock(in *inbox, name mail.Stream, position mail.Position) {
 	}
 }
 
-// doneWith returns how far the device is done with a stream, as its sender numbers it.
-func (l *locks) doneWith(original mail.Stream) (number uint64) {
-	number = l.in.cursors[original].done().Number
-	for _, sequel := range l.in.sequels[original] {
-		if done := l.in.cursors[sequel].done().Number; done > 0 {
-			number = max(number, sequel.Base.Number+done)
+// isSpent reports whether the device is done with each letter of an unlock, under some name of their stream.
+// The letters in the gap before a sequel are not done with, since they may return.
+func (l *locks) isSpent(u *secrecy.Unlock, recalled map[mail.Stream]uint64) bool {
+	names := append([]mail.Stream{u.Stream}, l.in.sequels[u.Stream]...)
+	slices.SortFunc(names, func(a, b mail.Stream) int { return cmp.Compare(a.Base.Number, b.Base.Number) })
+	reached := beyond(u.Last, uint64(len(u.Secrets)))
+	for _, name := range names {
+		if name.Base.Number <= reached {
+			reached = max(reached, name.Base.Number+max(l.in.cursors[name].done().Number, recalled[name]))
 		}
 	}
-	return number
+	return reached >= u.Last
 }
 
 // acknowledged follows the device's acknowledgement of a stream. A quorum may have said that some others are done with.
@@ -161,7 +184,7 @@ func (l *locks) release(name mail.Stream, recalled map[mail.Stream]uint64) {
 	for len(l.unacked[name]) > 0 {
 		first := l.unacked[name][0]
 		if u := first.Unlock; u != nil {
-			if max(l.doneWith(u.Stream), recalled[u.Stream]) < u.Last {
+			if !l.isSpent(u, recalled) {
 				l.needed[u.Stream] = append(l.needed[u.Stream], name)
 				return
 			}
@@ -177,10 +200,12 @@ func (l *locks) release(name mail.Stream, recalled map[mail.Stream]uint64) {
 
 // unmet returns the streams whose letters some unlock waits for, and that the device has not had so far. Those letters
 // may have left the mailbox.
-func (l *locks) unmet() []mail.Stream {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(l.needed), compareStreams), func(opened mail.Stream) bool {
-		return !slices.ContainsFunc(l.needed[opened], func(name mail.Stream) bool {
-			return l.unacked[name][0].Last > l.in.cursors[opened].yielded.Number
-		})
-	})
+func (l *locks) unmet() (streams []mail.Stream) {
+	for _, opened := range slices.SortedFunc(maps.Keys(l.needed), compareStreams) {
+		awaits := func(name mail.Stream) bool { return l.unacked[name][0].Last > l.in.cursors[opened].yielded.Number }
+		if slices.ContainsFunc(l.needed[opened], awaits) {
+			streams = append(append(streams, opened), l.in.sequels[opened]...)
+		}
+	}
+	return streams
 }

@@ -139,7 +139,7 @@ func (r *reader) rewind(stream mail.Stream, to mail.Position) {
 	delete(r.parked, stream)
 	delete(r.haste.passed, stream)
 	delete(r.screen.passed, stream)
-	at, c := r.cursors[stream], r.sender(stream.Sender)
+	at, c := r.cursors[stream], r.sender(stream)
 	if to.Number > at.yielded.Number {
 		return
 	}
@@ -196,7 +196,7 @@ func (in *inbox) saveTrail(stream mail.Stream) {
 		return
 	}
 	at := in.cursors[stream]
-	saved := savedTrail{at.trail.without(at.yielded.Number - at.acked.Number), at.rank, in.sender(stream.Sender).ackedTop}
+	saved := savedTrail{at.trail.without(at.yielded.Number - at.acked.Number), at.rank, in.sender(stream).ackedTop}
 	in.m.save(in.identity, kv.Key(tableTrail, wire.Encode(&stream)), wire.Encode(&saved))
 }
 
@@ -204,7 +204,7 @@ func (in *inbox) restoreTrail(r Record) error {
 	var stream mail.Stream
 	var saved savedTrail
 	err := errors.Join(wire.Decode(r.Key[1:], &stream), wire.Decode(r.Value, &saved))
-	at, c := in.cursors[stream], in.sender(stream.Sender)
+	at, c := in.cursors[stream], in.sender(stream)
 	at.trail, at.rank = slices.Clone(saved.trail), saved.rank
 	c.top, c.ackedTop = max(c.top, saved.top), max(c.ackedTop, saved.top)
 	in.cursors[stream] = at

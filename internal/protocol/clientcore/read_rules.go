@@ -23,7 +23,7 @@ var errUnruled = errors.New("too few members of the section say whether the send
 
 // senderRules is what quorums have said of an identity's rules.
 type senderRules struct {
-	blocked    map[quorum.PublicKey]bool // the senders that were when last asked about
+	blocked    map[mail.Writer]bool // the senders that were when last asked about
 	allowances map[mail.Stream]allowance
 	changes    int // that the identity has made through this machine
 }
@@ -89,7 +89,7 @@ func (m *Machine) ruleMailbox(t *Task, id *Identity, sender quorum.PublicKey) ma
 func (in *inbox) ruleChanged(sender quorum.PublicKey) {
 	in.rules.allowances = nil
 	in.rules.changes++
-	if in.reader != nil && in.reader.hasOthers(map[quorum.PublicKey]bool{sender: true}, nil) {
+	if in.reader != nil && in.reader.hasOthers(map[mail.Writer]bool{mail.Writer(sender): true}, nil) {
 		in.reader.startOver()
 	}
 }

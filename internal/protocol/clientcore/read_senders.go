@@ -12,7 +12,7 @@ import (
 
 // An application sees senders, and not their streams. So its acknowledgements, and what it is told it has missed, span those.
 
-// correspondent is how far an identity has come with one sender.
+// correspondent is how far an identity has come with one mail.Writer.
 type correspondent struct {
 	passed uint64 // the sum of the cursors in its streams
 	gaps
@@ -47,34 +47,80 @@ type stretch struct {
 	adds   gaps // what its first letter added, until that is acknowledged
 }
 
-func (in *inbox) sender(key quorum.PublicKey) *correspondent {
-	if in.senders[key] == nil {
-		in.senders[key] = new(correspondent)
-	}
-	return in.senders[key]
+// sender returns the correspondent that has written a stream.
+func (in *inbox) sender(stream mail.Stream) *correspondent {
+	c := in.correspondent(stream.Writer())
+	c.unlocks = stream.Unlocks
+	return c
 }
 
-func (in *inbox) restoreMissed(r Record) error {
-	var key quorum.PublicKey
-	var saved gaps
-	err := errors.Join(wire.Decode(r.Key[1:], &key), wire.Decode(r.Value, &saved))
-	c := in.sender(key)
-	c.gaps, c.saved, c.missed = saved, saved, saved.told
-	return err
+func (in *inbox) correspondent(writer mail.Writer) *correspondent {
+	if in.senders[writer] == nil {
+		in.senders[writer] = new(correspondent)
+	}
+	return in.senders[writer]
 }
+
+// restoreMissed takes all of an identity's records of gaps, after its cursors.
+func (in *inbox) restoreMissed(records []Record) error {
+	heirs := in.writersByKey()
+	for _, r := range records {
+		var key quorum.PublicKey
+		var saved gaps
+		if err := errors.Join(wire.Decode(r.Key[1:], &key), wire.Decode(r.Value, &saved)); err != nil {
+			return err
+		}
+		if len(heirs[key]) == 0 {
+			in.correspondent(mail.Writer(key)).restore(saved)
+			continue
+		}
+		in.m.save(in.identity, r.Key, nil)
+		for _, writer := range heirs[key] {
+			c := in.senders[writer]
+			share := gaps{skipped: min(saved.skipped, c.passed), told: saved.told}
+			if writer != heirs[key][len(heirs[key])-1] {
+				share.told = min(share.told, share.skipped)
+			}
+			saved = gaps{saved.skipped - share.skipped, saved.told - share.told}
+			c.restore(share)
+			in.m.save(in.identity, kv.Key(tableMissed, writer[:]), wire.Encode(&share))
+		}
+	}
+	return nil
+}
+
+// writersByKey serves the migration of records that name a key in the place of a Writer. It returns the Writers with
+// cursors, in order, for each key that is not itself the Writer of any.
+func (in *inbox) writersByKey() map[quorum.PublicKey][]mail.Writer {
+	var streams []mail.Stream
+	for stream := range in.cursors {
+		if !stream.IsPlain() && in.senders[mail.Writer(stream.Sender)] == nil {
+			streams = append(streams, stream)
+		}
+	}
+	slices.SortFunc(streams, compareStreams)
+	writers := map[quorum.PublicKey][]mail.Writer{}
+	for _, stream := range streams {
+		if writer := stream.Writer(); !slices.Contains(writers[stream.Sender], writer) {
+			writers[stream.Sender] = append(writers[stream.Sender], writer)
+		}
+	}
+	return writers
+}
+
+func (c *correspondent) restore(saved gaps) { c.gaps, c.saved, c.missed = saved, saved, saved.told }
 
 // had counts the sender's letters that have been yielded.
 func (c *correspondent) had() uint64 {
 	if c.unlocks {
 		return 0
 	}
-	return c.passed - c.skipped
+	return beyond(c.passed, c.skipped)
 }
 
 // yielded notes a letter that skips some in its stream, and returns how many of its sender's the application is now to be
 // told that it has missed. Those up to the number that was recalled for the stream were counted then.
 func (c *correspondent) yielded(letter *Signed, skipped, recalled uint64) (missed uint64) {
-	c.unlocks = letter.Message.Stream.Unlocks
 	c.passed, c.skipped = c.passed+skipped+1, c.skipped+skipped
 	c.missed = max(c.missed+min(skipped, letter.Message.After.Number-recalled), c.skipped)
 	missed, c.told = c.missed-c.told, c.missed
@@ -103,7 +149,7 @@ func (m *Machine) HasYielded(id *Identity, stream mail.Stream, number uint64, sk
 
 // inherit notes that an earlier machine has yielded a stream up to a position which this one has not reached, and has told of its skips.
 func (in *inbox) inherit(stream mail.Stream, position mail.Position, skips []Skip) {
-	at, c := in.cursors[stream], in.sender(stream.Sender)
+	at, c := in.cursors[stream], in.sender(stream)
 	after := at.yielded.Number
 	var adds gaps
 	for _, skip := range skips {
@@ -138,7 +184,7 @@ func (in *inbox) ack(stream mail.Stream, position mail.Position, inStream bool, 
 
 // ackStretches acknowledges a letter with those before it in its own stream, and the earlier stretches that are covered.
 func (in *inbox) ackStretches(stream mail.Stream, position mail.Position, covered func(stretch) bool, inStream bool) {
-	c := in.senders[stream.Sender]
+	c := in.senders[stream.Writer()]
 	if c == nil || position.Number <= in.cursors[stream].acked.Number {
 		return
 	}
@@ -170,7 +216,7 @@ func (in *inbox) ackStretches(stream mail.Stream, position mail.Position, covere
 		left = append(left, s)
 	}
 	if c.saved != saved {
-		in.m.save(in.identity, kv.Key(tableMissed, stream.Sender[:]), wire.Encode(&c.saved))
+		in.m.save(in.identity, kv.Key(tableMissed, new(stream.Writer())[:]), wire.Encode(&c.saved))
 	}
 	// What is left moves up to the later stretches, so that the cost is not that of a long backlog.
 	from := last + 1 - len(left)

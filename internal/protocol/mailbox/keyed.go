@@ -37,7 +37,7 @@ func (mb keyed) confirmListed(r *reader, then func()) {
 
 // acknowledged returns the number up to which a reader needs none of an inbox's mail, and what shows that, or nil.
 func (mb keyed) acknowledged(r *reader, e *stream.Entry) (*mail.Ack, uint64) {
-	if r.grant.IsZero() || r.device == (mail.Device{}) {
+	if r.grant.IsZero() {
 		return e.Acknowledged(r.device)
 	}
 	return stream.Keyed{Ledger: mb.Ledger}.Passing(e, mail.PlaceOf(r.grant.Terms().Device))

@@ -86,7 +86,7 @@ func (s *States) Prune(state quorum.Hash, scope address.Prefix, birth time.Time)
 		after.Since[box.Box] = max(after.Since[box.Box], box.Stream.Epoch()+1)
 		if box.Box == mail.Outbox {
 			after.Pruned, closed = furthest.Pruned, append(closed, box.Stream)
-		} else {
+		} else if !box.Stream.Unlocks && !box.Stream.IsRule() { // which hold no letters that a reader could miss
 			forgotten[box.Stream.Recipient] += box.Head.Number
 		}
 	}

@@ -59,3 +59,19 @@ func TestNoUpdateWritesATally(t *testing.T) {
 		}
 	}
 }
+
+func TestForgottenUnlocksAreNoMissedMail(t *testing.T) {
+	network, recipient := chaintest.New(chaintest.Config{Seats: 1}).Network, address.Address{1}
+	ledger, unlocks := stream.Open(network, kv.NewMemory()), readInbox(recipient, 2, 1)
+	unlocks.Stream = unlocks.Stream.Unlocking(unlocks.Stream.Nonce)
+	unlocks.Ack.Stream = unlocks.Stream
+	for _, box := range []*stream.Record{stream.NewTally(recipient, 10), readInbox(recipient, 1, 1), unlocks} {
+		ledger.Set(box.Slot(), box)
+	}
+	state, _ := ledger.Versions.Commit()
+	r := &States{view: &view{ledger: ledger, trees: ledger.Versions.Trees()}}
+	root, err := r.Prune(state, address.Prefix{}, network.Founded.Add(1000*time.Hour))
+	if tally := r.recordIn(root, stream.SlotOf(mail.Inbox, stream.TallyOf(recipient))); err != nil || tally.Released.Number != 12 {
+		t.Errorf("the tally is %d: %v", tally.Released.Number, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"errors"
+	"slices"
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -58,13 +59,30 @@ func Encapsulated(payload []byte) (_ Public, encrypted bool) {
 	return Public(payload[len(Mark):]), true
 }
 
-// Share returns the secret with which a device opens an encrypted payload, given the identity's own key. If the
-// payload is no ciphertext, that is one which opens nothing.
-func (p Private) Share(encapsulated Public) Secret {
+// IsVoid reports whether s is the recipient's word that a payload is no ciphertext. It opens nothing.
+func (s Secret) IsVoid() bool { return s.Shared && s.Value == quorum.Hash{} }
+
+// fits reports whether a sender's randomness gives the encapsulated key.
+func (s Secret) fits() bool {
+	derived := must(hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(s.Value[:]))
+	return Public(derived.PublicKey().Bytes()) == s.Encapsulated
+}
+
+// Share returns the secret with which a device opens a message, given the identity's own key, or reports that the
+// message needs none. The secret is void unless the payload opens in its place. So whoever copies the key of another
+// message into a payload learns nothing about that message.
+func (p Private) Share(n *chain.Network, m *mail.Message) (_ Secret, needed bool) {
+	encapsulated, needed := Encapsulated(m.Payload)
+	if !needed {
+		return Secret{}, false
+	}
 	secret := Secret{Encapsulated: encapsulated, Shared: true}
 	shared, _ := p.key.ECDH(must(ecdh.X25519().NewPublicKey(encapsulated[:])))
 	copy(secret.Value[:], shared)
-	return secret
+	if _, opens := open(n, exchange{p.key.PublicKey(), secret}, m); !opens {
+		secret.Value = quorum.Hash{}
+	}
+	return secret, true
 }
 
 // Open is Private.Open for a device of some identity.
@@ -83,6 +101,9 @@ func (e exchange) PublicKey() *ecdh.PublicKey { return e.identity }
 func (exchange) Curve() ecdh.Curve            { return ecdh.X25519() }
 
 func (e exchange) ECDH(encapsulated *ecdh.PublicKey) ([]byte, error) {
+	if e.secret.IsVoid() {
+		return nil, errors.New("the payload is no ciphertext")
+	}
 	if e.secret.Shared {
 		return e.secret.Value[:], nil
 	}
@@ -103,6 +124,9 @@ func (u *Unlock) Payload(
 	return Encrypt(key[:], Derive(signer.Seed(), "unlock", key[:], info, plaintext), key, info, plaintext)
 }
 
+// ByOwner reports whether a stream is signed with its recipient's own key, which may unlock anyone's letters.
+func ByOwner(s *mail.Stream) bool { return s.Grant.IsZero() && s.Owner(mail.Outbox) == s.Recipient }
+
 // Ring is the secrets of the locks that a device has been given.
 type Ring map[Public]Private
 
@@ -111,8 +135,8 @@ func (r Ring) Lacks(m *mail.Message) bool {
 	return len(m.Payload) >= len(Public{}) && r[Public(m.Payload)].key == nil
 }
 
-// Open returns the Unlock in such a message, or nil if that is none or its signer may not give it. A sender unlocks only
-// its own letters, and the recipient's own key any.
+// Open returns the Unlock in such a message, or nil if that is none, is false, or its signer may not give it.
+// A sender unlocks only its own letters, and the recipient's own key any.
 func (r Ring) Open(n *chain.Network, m *mail.Message) *Unlock {
 	if len(m.Payload) < len(Public{}) || r.Lacks(m) {
 		return nil
@@ -122,9 +146,12 @@ func (r Ring) Open(n *chain.Network, m *mail.Message) *Unlock {
 	if !ok || wire.Decode(plaintext, u) != nil || u.Stream.Recipient != m.Stream.Recipient || u.Stream.Unlocks {
 		return nil
 	}
-	byOwner := m.Stream.Grant.IsZero() && m.Stream.Owner(mail.Outbox) == m.Stream.Recipient
-	if byOwner || !u.Shared && u.Stream.Sender == m.Stream.Signer() {
-		return u
+	bySender := !u.Shared && u.Stream.Sender == m.Stream.Signer()
+	if !ByOwner(&m.Stream) && !bySender {
+		return nil
 	}
-	return nil
+	if !u.Shared && slices.ContainsFunc(u.Secrets, func(s Secret) bool { return !s.fits() }) {
+		return nil // the letters stay locked, for the recipient's own key
+	}
+	return u
 }

@@ -48,7 +48,7 @@ func (a *Accounts) noteRule(e *stream.Entry) {
 		return
 	}
 	if said, ok := mail.ParseRule(m.Payload); ok {
-		now := rule{nameOf(a, pair{said.Sender, e.Stream.Recipient}), said.Block}
+		now := rule{nameOf(a, pair{mail.Writer(said.Sender), e.Stream.Recipient}), said.Block}
 		a.rules.held[slot] = now
 		a.rules.count(now, 1)
 	}
@@ -59,14 +59,21 @@ func (a *Accounts) Standing(s *mail.Stream) call.Standing {
 	if len(a.rules.held) == 0 {
 		return call.Unruled
 	}
-	switch about := nameOf(a, pair{s.From(), s.Recipient}); {
-	case a.rules.blocks[about] > 0 && !s.Unlocks: // what was accepted before the block must stay readable
+	switch about := a.about(s); {
+	case a.rules.block(about) && !s.Unlocks: // a reader takes all unlocks, and Room bounds them
 		return call.BlockedSender
 	case a.rules.allows[about] > 0:
 		return call.AllowedSender
 	}
 	return call.Unruled
 }
+
+// about names the rules that hold for a stream, which are those about its identity.
+func (a *Accounts) about(s *mail.Stream) name {
+	return nameOf(a, pair{mail.Writer(s.From()), s.Recipient})
+}
+
+func (r *rules) block(about name) bool { return r.blocks[about] > 0 }
 
 // Standings returns that of each stream, or nil if none has a rule.
 func (a *Accounts) Standings(streams []mail.Stream) (standings []call.Standing) {

@@ -39,6 +39,10 @@ const (
 
 	// However many write to a full mailbox, each has this fraction of it.
 	leastShare = 256
+
+	// What was accepted before a block must stay readable. So a blocked sender's unlocks may take this multiple of its
+	// unread letters. An unlock is less than three times the size of the shortest letter.
+	unlockShare = 4
 )
 
 // largest is what the largest message counts as.
@@ -58,11 +62,17 @@ type name uint64
 
 // pair is a sender and a recipient.
 type pair struct {
-	sender    quorum.PublicKey
+	sender    mail.Writer
 	recipient address.Address
 }
 
-func pairOf(s *mail.Stream) pair { return pair{s.Sender, s.Recipient} }
+func pairOf(s *mail.Stream) pair { return pair{s.Writer(), s.Recipient} }
+
+// unreadLetters returns how much waits of the mail for which a stream carries the unlocks.
+func (a *Accounts) unreadLetters(unlocks *mail.Stream) int64 {
+	letters := mail.Stream{Sender: unlocks.Signer(), Grant: unlocks.Grant, Recipient: unlocks.Recipient}
+	return a.pairs[nameOf(a, pairOf(&letters))].unread
+}
 
 // account is what one sender has in one mailbox.
 type account struct {
@@ -209,8 +219,11 @@ func (a *Accounts) Crowded() bool { return a.DiskFull || a.inboxes >= a.Claims.o
 func (a *Accounts) Room(s *mail.Stream) int64 {
 	owner := nameOf(a, pairOf(s))
 	own := a.pairs[owner]
-	if a.Standing(s) == call.BlockedSender && !s.IsRule() {
-		return 0
+	if a.rules.block(a.about(s)) && !s.IsRule() {
+		if !s.Unlocks {
+			return 0
+		}
+		return max(min(unlockShare*a.unreadLetters(s)-own.unread, a.diskRoom(s)), 0)
 	}
 	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])
 	share := limit / min(max(writers, 1), leastShare)
@@ -239,7 +252,7 @@ func (a *Accounts) diskRoom(s *mail.Stream) int64 {
 	// A recipient whose mailbox is being flooded must still be able to make rules.
 	known = known || a.Standing(s) == call.AllowedSender || s.IsRule() && a.ledger.Totals.Mailbox(s.Recipient) > 0
 	if s.Unlocks { // it shares the standing of the mail that waits for it
-		known = known || a.pairs[nameOf(a, pair{s.Signer(), s.Recipient})].unread > 0
+		known = known || a.unreadLetters(s) > 0
 	}
 	switch {
 	case !a.Crowded() && !idle:

@@ -224,7 +224,7 @@ func (gs Guesses) takeAgain(slot Slot, e *Entry, m *mail.Message) error {
 func (gs Guesses) highestBeside(e *Entry) uint64 {
 	pending := gs.ledger.Totals.Pending(&e.Stream)
 	if len(pending) > maxCompared {
-		return gs.ledger.Totals.Top(e.Stream.Sender).Rank
+		return gs.ledger.Totals.Top(e.Stream.Writer()).Rank
 	}
 	past := gs.ledger.Past(&e.Stream)
 	highest := max(past.beside(e.Stream.Nonce), gs.ledger.Closure.highestForgotten())

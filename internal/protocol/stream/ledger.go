@@ -47,7 +47,7 @@ func Open(n *chain.Network, store kv.Store) *Ledger {
 	l := &Ledger{
 		net: n, store: store, unverified: map[Slot]mail.Box{}, Changed: func(Slot, *Entry, *Entry) {},
 		entries: entries{store: store, recent: map[Slot]*Entry{}},
-		Totals:  Totals{mailboxes: map[address.Address]int64{}, senders: map[quorum.PublicKey]*sender{}},
+		Totals:  Totals{mailboxes: map[address.Address]int64{}, senders: map[mail.Writer]*sender{}},
 	}
 	l.Versions.open(store, &l.entries, &l.Bodies)
 	l.Closure, l.Bodies = openClosure(n, store, l.Versions.Trees()), openBodies(store)

@@ -9,7 +9,7 @@ import (
 // Each vote on an outbox is about all its sender's streams to the recipient. They may be very many,
 // and lie among any number of other boxes, so the ledger keeps the answer up to date and never looks for them.
 
-func pastKey(s *mail.Stream) []byte { return kv.Key(kv.Pasts, s.Sender[:], s.Recipient[:]) }
+func pastKey(s *mail.Stream) []byte { return kv.Key(kv.Pasts, new(s.Writer())[:], s.Recipient[:]) }
 
 // Past sums up the streams from one sender to one recipient that have had a receipt.
 type Past struct {
@@ -106,7 +106,7 @@ func notePast(store kv.Store, before, after *Entry) {
 }
 
 // RebuildPasts migrates a store whose Pasts lack a field: how far their streams have come in disk format 4, and which
-// has the highest rank in format 7.
+// has the highest rank in format 7. Up to format 8 they were kept by the signer's key, and not by its Writer.
 func RebuildPasts(store kv.Store) {
 	var boxes []Summary
 	store.Scan(kv.Key(kv.Entries), kv.Beyond(kv.Key(kv.Entries)), func(_, value []byte) bool {
@@ -118,7 +118,9 @@ func RebuildPasts(store kv.Store) {
 		return true
 	})
 	for i := range boxes {
-		store.Delete(pastKey(&boxes[i].Stream))
+		s := &boxes[i].Stream
+		store.Delete(pastKey(&mail.Stream{Sender: s.Sender, Recipient: s.Recipient}))
+		store.Delete(pastKey(s))
 	}
 	for _, box := range boxes {
 		notePast(store, &Entry{}, &Entry{Summary: box})

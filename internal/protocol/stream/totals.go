@@ -14,11 +14,12 @@ import (
 type Totals struct {
 	bytes     int64
 	mailboxes map[address.Address]int64 // bytes of unread mail
-	senders   map[quorum.PublicKey]*sender
+	senders   map[mail.Writer]*sender
 }
 
 // sender is what is kept in memory of all the outboxes of one sender.
 type sender struct {
+	from    quorum.PublicKey // the identity
 	boxes   int
 	top     mail.SignedRank
 	pending map[address.Address][][8]byte // the nonces, by recipient
@@ -32,8 +33,8 @@ func (t *Totals) Mailbox(recipient address.Address) int64 { return t.mailboxes[r
 
 // HasMail reports whether any box under a prefix holds mail that is yet to be delivered or read.
 func (t *Totals) HasMail(p address.Prefix) bool {
-	for key, s := range t.senders {
-		if len(s.pending) > 0 && p.Contains(mail.AddressOf(key)) {
+	for _, s := range t.senders {
+		if len(s.pending) > 0 && p.Contains(mail.AddressOf(s.from)) {
 			return true
 		}
 	}
@@ -48,14 +49,14 @@ func (t *Totals) HasMail(p address.Prefix) bool {
 // Pending returns the nonces of the streams between the same two whose outboxes await receipts. They must not be
 // modified.
 func (t *Totals) Pending(s *mail.Stream) [][8]byte {
-	if from := t.senders[s.Sender]; from != nil {
+	if from := t.senders[s.Writer()]; from != nil {
 		return from.pending[s.Recipient]
 	}
 	return nil
 }
 
 // Top returns a sender's highest rank.
-func (t *Totals) Top(key quorum.PublicKey) mail.SignedRank {
+func (t *Totals) Top(key mail.Writer) mail.SignedRank {
 	if from := t.senders[key]; from != nil {
 		return from.top
 	}
@@ -64,7 +65,7 @@ func (t *Totals) Top(key quorum.PublicKey) mail.SignedRank {
 
 // Sent returns a sender's highest rank, and in order the recipients whose receipts it awaits, unless those are over a
 // limit.
-func (t *Totals) Sent(key quorum.PublicKey, limit int) (top mail.SignedRank, awaited []address.Address, ok bool) {
+func (t *Totals) Sent(key mail.Writer, limit int) (top mail.SignedRank, awaited []address.Address, ok bool) {
 	from := t.senders[key]
 	if from == nil || len(from.pending) > limit {
 		return top, nil, from == nil
@@ -86,10 +87,11 @@ func (t *Totals) noteSender(before, after *Entry) {
 	if after.Box != mail.Outbox {
 		return
 	}
-	from := t.senders[after.Stream.Sender]
+	writer := after.Stream.Writer()
+	from := t.senders[writer]
 	if from == nil {
-		from = new(sender)
-		t.senders[after.Stream.Sender] = from
+		from = &sender{from: after.Stream.From()}
+		t.senders[writer] = from
 	}
 	from.top = from.top.Join(after.Top)
 	from.notePending(before, after)
@@ -100,7 +102,7 @@ func (t *Totals) noteSender(before, after *Entry) {
 		from.boxes--
 	}
 	if from.boxes == 0 {
-		delete(t.senders, after.Stream.Sender)
+		delete(t.senders, writer)
 	}
 }
 
