@@ -67,7 +67,11 @@ func (j *Job) settle(change func(now time.Time)) error {
 // Finish says that the job is done, so that the next of its group may be lent. It returns once that is saved.
 // The network drops the job once its sender's earlier ones have ended too.
 func (j *Job) Finish() error {
-	return j.settle(func(now time.Time) { j.q.policy.Finish(now, j.queued) })
+	finish := j.q.policy.Finish
+	if j.Confirm && j.q.config.Confirm != nil {
+		finish = j.q.policy.Succeed
+	}
+	return j.settle(func(now time.Time) { finish(now, j.queued) })
 }
 
 // GiveBack has the job lent again after a delay, which may be Backoff. The rest of its group waits.

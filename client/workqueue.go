@@ -20,8 +20,10 @@ const (
 	maxHeld = 256 << 20
 	// siftEvery is how often the section is asked whether jobs that fail have been discarded elsewhere.
 	siftEvery = 10 * time.Second
-	// deadListTime is how long a queue's first job with a limit waits for the dead list to be read.
+	// deadListTime is how long a queue's first job waits for the dead list to be read.
 	deadListTime = 5 * time.Second
+	// windUpTime is how long an incomplete drain waits for jobs that need only the network.
+	windUpTime = 10 * time.Second
 )
 
 var (
@@ -43,6 +45,9 @@ type WorkConfig struct {
 	Attempts int
 	// Ended is told once of each letter that has left the queue. It must not call the queue.
 	Ended func(letter *Letter, died bool)
+	// Confirm is called for a finished job that asks for a confirmation, to save one if the sender is to get it. The job
+	// can no longer die by then. The call is repeated after an error or a crash, while the job's group waits.
+	Confirm func(ctx context.Context, letter *Letter) error
 	// Poster returns another client of the same identity, which sends the copies of dead jobs. It is for a program
 	// whose own client has Config.Hold or Config.Ended.
 	Poster func() (*Client, error)
@@ -57,6 +62,7 @@ type WorkQueue struct {
 	c      *Client
 	config WorkConfig
 	room   int64
+	burier burier
 	life   context.Context // ends when Run does
 	stop   context.CancelCauseFunc
 	tasks  sync.WaitGroup
@@ -98,6 +104,7 @@ func NewWorkQueue(c *Client, config WorkConfig) (*WorkQueue, error) {
 	if q.policy, err = clientcore.NewWorkQueue[*entry](config.Workers, config.Attempts, saved); err != nil {
 		return nil, err
 	}
+	q.burier.c, q.burier.poster = c, config.Poster
 	q.life, q.stop = context.WithCancelCause(context.Background())
 	if !c.working.CompareAndSwap(nil, q) {
 		return nil, errSecondQueue
@@ -125,7 +132,8 @@ func (q *WorkQueue) Work(ctx context.Context, letters iter.Seq2[Letter, error], 
 }
 
 // Run makes jobs of the letters of the client's Receive or Drain, to which it must be given the same ctx. It returns
-// when that fails, or when a drain is complete and all its jobs have ended, or with ErrStuck. A queue runs only once.
+// when that fails, or when a drain is complete and all its jobs have ended, or with ErrStuck. After an
+// ErrIncomplete it first works off the jobs that it has. A queue runs only once.
 // A letter that is filtered out of letters is acknowledged with its sender's later ones.
 func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (err error) {
 	if q.life.Err() != nil {
@@ -144,7 +152,9 @@ func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (
 	q.tasks.Go(func() { q.keepSifting(recorded) })
 	deaths := sync.OnceValue(func() map[quorum.Hash]int { return q.readDeaths(ctx) })
 	for letter, err := range letters {
-		if err != nil {
+		if errors.Is(err, ErrIncomplete) {
+			return q.windUp(ctx, err)
+		} else if err != nil {
 			return err
 		}
 		q.add(&letter, deaths)
@@ -153,6 +163,28 @@ func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (
 		}
 	}
 	return q.awaitHeld(ctx, 1, true)
+}
+
+// windUp ends an incomplete drain. Burials and confirmations may need the quorum that the drain has lacked, so it gives
+// up once only those are left, and none has ended for a while.
+func (q *WorkQueue) windUp(ctx context.Context, incomplete error) error {
+	for before := int64(-1); ; {
+		q.mu.Lock()
+		held, needsWorkers := q.policy.Held(), q.policy.NeedsWorkers()
+		q.mu.Unlock()
+		if !needsWorkers && held == before {
+			return incomplete
+		}
+		if before = held; needsWorkers {
+			before = -1
+		}
+		waiting, cancel := context.WithTimeoutCause(ctx, windUpTime, incomplete)
+		err := q.awaitHeld(waiting, 1, true)
+		cancel()
+		if !errors.Is(err, incomplete) || ctx.Err() != nil {
+			return incomplete
+		}
+	}
 }
 
 // readDeaths keeps a dead job from being lent again, if the queue's state was lost before the job was acknowledged.
@@ -176,9 +208,9 @@ func (q *WorkQueue) add(letter *Letter, deaths func() map[quorum.Hash]int) {
 	j := &queued{
 		Letter: &entry{letter: letter}, Stream: letter.Message.Stream, Position: letter.Position,
 		From: quorum.PublicKey(letter.From), Group: letter.Group, Size: letter.Content().Size(),
-		Provisional: letter.Incomplete || letter.Proof != BySection,
+		Provisional: letter.Incomplete || letter.Proof != BySection, Salvaged: letter.Proof != BySection,
 	}
-	isDead := q.hasDeadList() && q.policy.IsLimited(j) && deaths()[letter.ID()] > letter.Origin.Deaths
+	isDead := q.hasDeadList() && !j.Provisional && deaths()[letter.ID()] > letter.Origin.Deaths
 	q.turn(func(now time.Time) { q.policy.Add(now, j, isDead) })
 }
 
@@ -239,6 +271,11 @@ func (q *WorkQueue) flush() {
 			q.tasks.Go(func() { q.bury(j, letter, attempts, reason) })
 		}
 	}
+	for _, j := range effects.Confirming {
+		if letter := j.Letter.letter; j.IsConfirming() && q.life.Err() == nil { // otherwise the next queue confirms it
+			q.tasks.Go(func() { q.confirm(j, letter) })
+		}
+	}
 	close(q.changed)
 	q.changed = make(chan struct{})
 }
@@ -260,17 +297,33 @@ func (q *WorkQueue) ended(e *entry) {
 
 // bury sends a copy of a job to the dead list, until one has its receipt.
 func (q *WorkQueue) bury(j *queued, letter *Letter, attempts int, reason string) {
-	log := q.c.config.Log.With("id", letter.ID(), "from", letter.From)
-	log.Warn("a job goes to the dead list", "attempts", attempts, "reason", reason)
+	q.c.config.Log.Warn("a job goes to the dead list",
+		"id", letter.ID(), "from", letter.From, "attempts", attempts, "reason", reason)
+	send := func() error { return q.burier.bury(q.life, letter, attempts, reason) }
+	q.endAfter(letter, send, "the dead list has not taken a job", func(now time.Time) { q.policy.Buried(now, j) })
+}
+
+func (q *WorkQueue) confirm(j *queued, letter *Letter) {
+	save := func() error {
+		if q.config.Confirm == nil { // an earlier queue had one
+			return nil
+		}
+		return q.config.Confirm(q.life, letter)
+	}
+	q.endAfter(letter, save, "a job's confirmation is not saved", func(now time.Time) { q.policy.Confirmed(now, j) })
+}
+
+// endAfter waits until a job's fate is on disk, tries its last step until that works, and ends the job.
+func (q *WorkQueue) endAfter(letter *Letter, step func() error, trouble string, end func(now time.Time)) {
 	for q.c.sync() == nil {
-		err := q.sendCopy(letter, attempts, reason)
+		err := step()
 		if err == nil {
-			q.turn(func(now time.Time) { q.policy.Buried(now, j) })
+			q.turn(end)
 			_ = q.c.sync() // which stops the client if it fails
 			return
 		}
 		if q.life.Err() == nil {
-			log.Warn("the dead list has not taken a job, whose group waits", "reason", err)
+			q.c.config.Log.Warn(trouble+", so its group waits", "id", letter.ID(), "from", letter.From, "reason", err)
 		}
 		select {
 		case <-q.life.Done():
@@ -278,16 +331,6 @@ func (q *WorkQueue) bury(j *queued, letter *Letter, attempts int, reason string)
 		case <-time.After(siftEvery):
 		}
 	}
-}
-
-func (q *WorkQueue) sendCopy(letter *Letter, attempts int, reason string) (err error) {
-	poster := q.c
-	if q.config.Poster != nil {
-		if poster, err = q.config.Poster(); err != nil {
-			return err
-		}
-	}
-	return DeadListOf(poster).add(q.life, letter, attempts, reason)
 }
 
 // Take waits for a job, and adds those that are ready too, up to a limit. It takes ready ones even if ctx has ended.

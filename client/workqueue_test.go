@@ -164,6 +164,74 @@ func TestADeadJobStaysDeadWithoutTheQueuesState(t *testing.T) {
 	})
 }
 
+func TestADeadJobWithoutAGroupStaysDeadToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.postJobs("a1", "-1")
+		k := w.crew(w.open(client.Config{Secret: bob()}), client.WorkConfig{})
+		k.gets("a1/1", "-1/1")
+		k.bury("-1")
+		k.stop()
+		w.crew(w.open(client.Config{Secret: bob()}), client.WorkConfig{}).gets("a1/1")
+	})
+}
+
+// The process ends once the confirmation of a job's last attempt has been saved.
+func TestAConfirmedJobNeverDies(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.receiptOf(w.postFile(w.open(client.Config{Secret: alice()}), mail.Envelope{Confirm: true}, []byte("a")))
+		config, confirmed := client.Config{Secret: bob(), Dir: w.TempDir(), Reader: client.Sole}, make(chan bool, 9)
+		k := w.crew(w.open(config), client.WorkConfig{Attempts: 1, Confirm: func(ctx context.Context, _ *client.Letter) error {
+			confirmed <- true
+			<-ctx.Done()
+			return ctx.Err()
+		}})
+		k.gets("a/1")
+		k.finish("a")
+		<-confirmed
+		c := w.crash(config)
+		k.stop()
+		w.crew(c, client.WorkConfig{Attempts: 1, Confirm: func(context.Context, *client.Letter) error {
+			confirmed <- true
+			return nil
+		}}).gets()
+		w.deadAre(c)
+		w.holds(0)
+		if len(confirmed) != 1 {
+			w.Errorf("the next queue has confirmed it %d times", len(confirmed))
+		}
+	})
+}
+
+func TestAnIncompleteDrainWorksOffItsJobs(t *testing.T) {
+	for name, room := range map[string]int{"ListHasRoom": 1, "ListIsFull": 0} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.postJobs("a1", "a2", "b1")
+				w.limit(mail.DeadListSecret(bob()), room)
+				c, ctx := w.open(client.Config{Secret: bob()}), w.within(time.Hour)
+				var done []string
+				err := w.newCrew(c, client.WorkConfig{}).Work(ctx, func(yield func(client.Letter, error) bool) {
+					c.Drain(ctx)(yield)
+					yield(client.Letter{}, new(client.RestoredError))
+				}, func(job *client.Job) error {
+					if time.Sleep(time.Minute); job.Group == "b" {
+						return job.Bury(job.Context(), nil)
+					}
+					if job.Context().Err() == nil {
+						done = append(done, string(job.Payload))
+					}
+					return nil
+				})
+				if !errors.Is(err, client.ErrIncomplete) || ctx.Err() != nil || len(done) != 2 {
+					w.Errorf("it has done %q, and ends with %v", done, err)
+				}
+				w.must(c.Flush(w.within(time.Minute)))
+				w.holds(1) // the dying job, or its copy
+			})
+		})
+	}
+}
+
 // Nobody reads a dead list as a rule, so its mailbox is among the first to be refused as idle.
 func TestAnIdleDeadListTakesAJob(t *testing.T) {
 	inWorld(t, func(w *world) {

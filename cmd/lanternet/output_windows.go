@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"unsafe"
 
@@ -34,6 +35,12 @@ func readerHasEnded(pipe windows.Handle) bool {
 	var status windows.IO_STATUS_BLOCK
 	err := windows.NtQueryInformationFile(pipe, &status, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)), class)
 	return err == nil && info[state] == closing
+}
+
+// hasNoReader reports whether output goes to a pipe whose other end is closed.
+func hasNoReader(output io.Writer) bool {
+	file, ok := output.(*os.File)
+	return ok && readerHasEnded(windows.Handle(file.Fd()))
 }
 
 // wasClosed is false, since Windows puts nothing in the place of a missing standard file. Writing to it fails.

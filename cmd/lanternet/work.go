@@ -7,18 +7,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
-	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/gateway"
 )
 
@@ -29,8 +25,9 @@ input. Each of a sender's groups keeps its order, and groups run side by side. S
 If the command exits with 0, the job is done. With 65 it goes to the dead list at
 once, as does a job whose deadline has passed: see "lanternet dead". Otherwise it is
 tried again, and the rest of its group waits. A job can run again after a crash.
-If this program is killed, the next one waits for the commands that it has left
-running, except on Windows. A command that cannot be started costs no attempt.
+At a stop, running commands get SIGTERM after 2s and SIGKILL after 8s, and their
+jobs run again. The next run waits for what is left of them, except on Windows.
+A stop, a closed output or a command that cannot be started costs no attempt.
 
 A device with a key of its own has no dead list, and refuses --attempts. There a job
 that would die, or has failed 10 times, is stuck: it stays in the mailbox, holds up
@@ -45,13 +42,13 @@ standard error.`
 // exitBadJob is EX_DATAERR of sysexits.h.
 const exitBadJob = 65
 
-// signalTime is how long a command that a signal has ended is not blamed for that.
-const signalTime = 200 * time.Millisecond
-
 const stuckHint = "run it again with a command that finishes them; `lanternet recv` takes them with all other mail, lapsed jobs too, " +
 	"and `lanternet mailbox --discard SENDER` drops all that a sender has sent"
 
-var errLapsed = errors.New("its deadline has passed")
+var (
+	errLapsed     = errors.New("its deadline has passed")
+	errOutputGone = errors.New("the reader of the commands' output has gone")
+)
 
 type workRun struct {
 	recvRun
@@ -62,6 +59,7 @@ type workRun struct {
 	output  sync.Mutex // guards stdout
 	// The commands write to these themselves. A pipe would hold a job up for as long as a child of its command lived.
 	out, errOut io.Writer
+	stop        context.CancelCauseFunc
 }
 
 // attemptsFlag is for the commands that run a work queue.
@@ -110,6 +108,10 @@ func workCommand(a *app) *cobra.Command {
 		if !cmd.Flags().Changed("delay") {
 			w.delay = client.Backoff
 		}
+		ctx, stop := context.WithCancelCause(cmd.Context())
+		defer stop(nil)
+		cmd.SetContext(ctx)
+		w.stop = stop
 		return w.run(cmd, name, w.workOn)
 	}
 	return cmd
@@ -135,11 +137,20 @@ func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq
 	if done(); err != nil {
 		return w.ended(ctx, err)
 	}
+	w.config.Confirm = func(ctx context.Context, letter *client.Letter) error {
+		confirms, err := w.confirms(ctx, c, letter)
+		if err != nil {
+			return err
+		}
+		return w.answer(ctx, c, letter, confirms)
+	}
 	queue, err := client.NewWorkQueue(c, w.config)
 	if err != nil {
 		return err
 	}
-	switch err := queue.Work(ctx, letters, func(job *client.Job) error { return w.attempt(c, job) }); {
+	switch err := queue.Work(ctx, letters, w.attempt); {
+	case errors.Is(context.Cause(ctx), errOutputGone):
+		return fail(exitFailure, errOutputGone, "start it again; no job has been charged an attempt for that")
 	case errors.Is(err, client.ErrStuck):
 		return fail(exitFailure, err, stuckHint)
 	case err != nil:
@@ -149,16 +160,12 @@ func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq
 }
 
 // attempt runs a job, and settles it.
-func (w *workRun) attempt(c *client.Client, job *client.Job) error {
+func (w *workRun) attempt(job *client.Job) (err error) {
 	ctx := job.Context()
-	confirms, err := w.confirms(ctx, c, &job.Letter)
-	if err != nil {
-		return errors.Join(err, client.ErrNotAttempted)
-	}
 	switch {
 	case job.Incomplete || job.Confirmation != nil || isProbe(&job.Letter):
 		w.progress("passing over a confirmation, a probe or the end of a discarded file from %s", w.nameOf(job.From))
-		return w.answer(ctx, c, &job.Letter, confirms)
+		return w.keepAnswer(job)
 	case job.Lapsed(time.Now()):
 		err = errLapsed
 	default:
@@ -167,11 +174,15 @@ func (w *workRun) attempt(c *client.Client, job *client.Job) error {
 	if err != nil && ctx.Err() != nil {
 		return err
 	}
+	if err != nil && (hasNoReader(w.out) || hasNoReader(w.errOut)) { // every job that prints would fail
+		w.stop(errOutputGone)
+		return client.ErrNotAttempted
+	}
 	w.tell(job, err)
 	exit, exited := errors.AsType[*exec.ExitError](err)
 	switch {
 	case err == nil:
-		return w.answer(ctx, c, &job.Letter, confirms)
+		return w.keepAnswer(job)
 	case errors.Is(err, client.ErrNotAttempted):
 		return err
 	case errors.Is(err, errLapsed), exited && exit.ExitCode() == exitBadJob:
@@ -185,81 +196,12 @@ func (w *workRun) attempt(c *client.Client, job *client.Job) error {
 	return job.GiveBack(w.delay, err)
 }
 
-// execute runs the command for a job.
-func (w *workRun) execute(job *client.Job) error {
-	ctx := job.Context()
-	input, err := w.inputs.create(job.Content())
-	if err != nil {
-		return fmt.Errorf("%w; %w", err, client.ErrNotAttempted)
+// keepAnswer saves a job that another command awaits as a reply.
+func (w *workRun) keepAnswer(job *client.Job) error {
+	if err := w.answers.keep(&job.Letter); err != nil {
+		return errors.Join(err, client.ErrNotAttempted)
 	}
-	defer func() {
-		if _ = input.Close(); ctx.Err() == nil { // otherwise the command was killed, and its children may be at work
-			_ = os.Remove(input.Name()) // or the next run does
-		}
-	}()
-	cmd := exec.CommandContext(ctx, w.command[0], w.command[1:]...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = input, w.out, w.errOut, os.Environ()
-	for name, value := range map[string]string{
-		"ID": job.ID().String(), "FROM": job.From.String(), "GROUP": job.Group, "ATTEMPT": strconv.Itoa(job.Attempt),
-		"FROM_NAME": w.names[job.From.Address()], "NAME": job.Name, "TYPE": job.Type,
-	} {
-		cmd.Env = append(cmd.Env, "LANTERNET_JOB_"+name+"="+strings.ReplaceAll(value, "\x00", "\uFFFD"))
-	}
-	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("%w; %w", err, client.ErrNotAttempted)
-	}
-	err = cmd.Wait()
-	if code := cmd.ProcessState.ExitCode(); code < 0 || code > 128 { // a Ctrl-C may have reached the command first
-		select {
-		case <-ctx.Done():
-		case <-time.After(signalTime):
-		}
-	}
-	return err
-}
-
-// jobInputs is the directory of the running commands' inputs. An input is a file, and not a pipe, so that no command
-// takes a part of the content for the whole. It is locked for as long as any process has it open.
-type jobInputs string
-
-func (dir jobInputs) create(content io.Reader) (*os.File, error) {
-	input, err := rawio.CreateTemp(string(dir), "")
-	if err != nil {
-		return nil, err
-	}
-	if _, err = io.Copy(input, content); err == nil {
-		_, err = input.Seek(0, io.SeekStart)
-	}
-	if err = cmp.Or(err, rawio.TryLock(input, rawio.Exclusive)); err != nil {
-		return nil, errors.Join(err, input.Close(), os.Remove(input.Name()))
-	}
-	return input, nil
-}
-
-// reclaim waits until no command of an earlier run has its input, or a job would run beside itself.
-func (dir jobInputs) reclaim(ctx context.Context) error {
-	left, _ := os.ReadDir(string(dir)) // with no directory there are none
-	for _, entry := range left {
-		path := filepath.Join(string(dir), entry.Name())
-		for isLocked(path) {
-			select {
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			case <-time.After(lookEvery):
-			}
-		}
-		_ = os.Remove(path) // which only saves room
-	}
-	return rawio.MakeDir(string(dir), 0o700)
-}
-
-func isLocked(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return errors.Is(rawio.TryLock(file, rawio.Shared), rawio.ErrLocked)
+	return nil
 }
 
 // tell reports an attempt's result.

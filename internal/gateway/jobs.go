@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +26,7 @@ func (d *dispatcher) open(g *Gateway) (err error) {
 	if g.config.Leases {
 		config.Workers = MaxWorkers
 	}
+	config.Confirm = g.confirmer.confirmTaken
 	config.Ended = func(_ *client.Letter, died bool) {
 		g.metrics.held.Dec()
 		if died {
@@ -89,11 +89,8 @@ func (d *dispatcher) post(hook *webhook, job *client.Job) error {
 	}
 }
 
-// finish is for a job that the program has taken. If the job's confirmation cannot be saved, the job comes again.
+// finish is for a job that the program has taken.
 func (d *dispatcher) finish(job *client.Job) error {
-	if err := d.g.confirmer.confirmTaken(job.Context(), &job.Letter); err != nil {
-		return cmp.Or(job.GiveBack(client.Backoff, client.ErrNotAttempted), err)
-	}
 	d.g.keys.awaitMark(&job.Letter, d.g.keys.scope)
 	d.g.metrics.taken.Inc()
 	return job.Finish()

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** That of TH3. The commands and the gateway use the Go client's queue, and TypeScript's keeps one prefix for each identity already.
 
-**Test.** Those of TH3.
+**Test.** Those of TH3, and `TestAQueueKeepsItsRulesThroughRandomHistories`.
 
 **Cost.** As in TH3.

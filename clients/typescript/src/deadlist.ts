@@ -4,9 +4,11 @@ import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
 import { RefusedError } from "./api.js";
-import { type Envelope, maxAttempts, type Origin, shortReason } from "./envelope.js";
+import { type Envelope, maxAttempts, type Origin, partsOf, shortReason } from "./envelope.js";
 import { formatIdentity, Identity, parseIdentity } from "./identity.js";
 import type { ReceiveOptions } from "./inbox.js";
+import type { Place, Stream } from "./mail.js";
+import type { Delivery } from "./outbox.js";
 import { Deadline } from "./patience.js";
 import type { Posts } from "./posts.js";
 import type { Mail } from "./received.js";
@@ -37,9 +39,13 @@ export class NoDeadListError extends Error {
 
 export const hasDeadList = (owner: Identity): boolean => !termsOf(owner.signer).grant;
 
-export function deadListIdentity(owner: Identity): Identity {
+const derived = ({ seed }: Identity) => new Identity(hmac(sha256, seed, utf8("lanternet/1/dead-list")));
+
+/** The second mailbox has the lapsed jobs of senders that are not allowed, so that those take no room from the first. */
+function boxesOf(owner: Identity): [Identity, Identity] {
   if (!hasDeadList(owner)) throw new NoDeadListError();
-  return new Identity(hmac(sha256, owner.seed, utf8("lanternet/1/dead-list")));
+  const first = derived(owner);
+  return [first, derived(first)];
 }
 
 /** Returns the job for which a copy stands, or any other letter as it is. */
@@ -54,7 +60,18 @@ export function originalOf({ acknowledge: _, ...mail }: Mail): Original {
   return job;
 }
 
-/** One reading of the list. A crash can leave several copies of a job, and letters leave only as a prefix. */
+/** Returns the latest copy of each job, oldest first. */
+function latestOf(copies: Iterable<DeadJob>): DeadJob[] {
+  const latest = new Map<Hex, DeadJob>();
+  for (const copy of copies) {
+    if ((latest.get(copy.id)?.origin.deaths ?? 0) > copy.origin.deaths) continue;
+    latest.delete(copy.id);
+    latest.set(copy.id, copy);
+  }
+  return [...latest.values()];
+}
+
+/** One reading of a mailbox. A crash can leave several copies of a job, and letters leave only as a prefix. */
 class Reading {
   /** That are not acknowledged, in order. */
   private letters: Mail[] = [];
@@ -70,22 +87,8 @@ class Reading {
     }
   }
 
-  /** Returns the latest copy of each job, oldest first. */
   jobs(): DeadJob[] {
-    const latest = new Map<Hex, DeadJob>();
-    for (const copy of this.copies.values()) {
-      if ((latest.get(copy.id)?.origin.deaths ?? 0) > copy.origin.deaths) continue;
-      latest.delete(copy.id);
-      latest.set(copy.id, copy);
-    }
-    return [...latest.values()];
-  }
-
-  chosen(ids: string[]): DeadJob[] {
-    const [jobs, wanted] = [this.jobs(), new Set(ids)];
-    const chosen = jobs.filter(({ id }) => wanted.delete(id));
-    if (wanted.size > 0) throw new Error(`the dead list has no such job: ${[...wanted][0]}`);
-    return chosen;
+    return latestOf(this.copies.values());
   }
 
   /** Takes jobs off the list. It returns the copies that a removal must name, and the letter to acknowledge. */
@@ -100,13 +103,40 @@ class Reading {
   }
 }
 
-/** A client of the dead list's identity. */
+/** A client of one of the dead list's identities. */
 interface ListReader {
   readonly identity: Identity;
   receive(options: ReceiveOptions): AsyncIterable<Mail>;
+  gone(streams: Stream[]): Promise<bigint[]>;
+  dropUpTo(place: Place): Promise<void>;
   discard(from: () => boolean): Promise<void>;
   flush(): Promise<void>;
   close(): Promise<void>;
+}
+
+/** One of the list's two mailboxes, as one call has found it. */
+interface Box {
+  reader: ListReader;
+  reading: Reading;
+}
+
+/** Returns one copy of each dead job, oldest first. Each mailbox keeps its order, as only its oldest jobs free room. */
+function jobsIn(boxes: Box[]): DeadJob[] {
+  const [failed = [], lapsed = []] = boxes.map(({ reading }) => reading.jobs());
+  const merged: DeadJob[] = [];
+  let taken = 0;
+  for (const job of lapsed) {
+    while (taken < failed.length && failed[taken]!.origin.died <= job.origin.died) merged.push(failed[taken++]!);
+    merged.push(job);
+  }
+  return latestOf(merged.concat(failed.slice(taken)));
+}
+
+function chosen(boxes: Box[], ids: string[]): DeadJob[] {
+  const wanted = new Set(ids);
+  const jobs = jobsIn(boxes).filter(({ id }) => wanted.delete(id));
+  if (wanted.size > 0) throw new Error(`the dead list has no such job: ${[...wanted][0]}`);
+  return jobs;
 }
 
 /**
@@ -119,11 +149,13 @@ export class DeadList {
   /** The jobs that are on their way here, and have not caused a reading. */
   private readonly burials = new Set<Original>();
 
-  constructor(private readonly owner: Identity, private readonly posts: Posts, private readonly open: () => Promise<ListReader>) {}
+  constructor(
+    private readonly owner: Identity, private readonly posts: Posts, private readonly open: (box: Identity) => Promise<ListReader>,
+  ) {}
 
   /** Returns the dead jobs, oldest first. */
   jobs(signal?: AbortSignal): Promise<DeadJob[]> {
-    return this.read(async (reading) => reading.jobs(), signal);
+    return this.read(async (boxes) => jobsIn(boxes), signal);
   }
 
   /**
@@ -131,33 +163,36 @@ export class DeadList {
    * After a failure a job may be both in the queue and on the list, and is never in neither.
    */
   async retry(...ids: string[]): Promise<void> {
-    await this.turns.run(() => this.read((reading, reader) => this.move(reading, reader, reading.chosen(ids))));
+    await this.turns.run(() => this.read((boxes) => this.move(boxes, chosen(boxes, ids))));
   }
 
   /** Is `retry` for the whole list. It counts the jobs. */
   retryAll(): Promise<number> {
-    return this.turns.run(() => this.read((reading, reader) => this.move(reading, reader, reading.jobs())));
+    return this.turns.run(() => this.read((boxes) => this.move(boxes, jobsIn(boxes))));
   }
 
   /** Drops some jobs for good. Their room is freed once all older jobs have gone too. */
   remove(...ids: string[]): Promise<void> {
-    return this.turns.run(() => this.read((reading, reader) => this.drop(reading, reader, reading.chosen(ids))));
+    return this.turns.run(() => this.read((boxes) => this.drop(boxes, chosen(boxes, ids))));
   }
 
-  /** Drops all dead jobs for good. */
+  /** Drops all dead jobs for good. A job that is on its way to the list, or waits for room there, still gets in. */
   async empty(): Promise<void> {
-    const reader = await this.open();
-    await reader.discard(() => true).finally(() => reader.close());
+    for (const box of boxesOf(this.owner)) await this.with(box, (reader) => reader.discard(() => true));
   }
 
-  /** Is for a work queue. It resolves once the list has a copy of a job. */
-  async bury(job: Original, attempts: number, reason: string): Promise<void> {
+  /** Is for a work queue. It resolves once the list has a whole copy of a job. `apart` chooses the second mailbox. */
+  async bury(job: Original, attempts: number, reason: string, apart: boolean): Promise<void> {
     const origin = {
       from: parseIdentity(job.from), id: job.id, deaths: Math.min((job.origin?.deaths ?? 0) + 1, maxAttempts),
       died: new Date(), attempts, reason: shortReason(reason), bare: !job.envelope, clear: !job.encrypted,
     };
-    this.burials.add(job);
-    await this.post(deadListIdentity(this.owner), { ...(job.envelope ?? blank), origin }, job.data).finally(() => this.burials.delete(job));
+    const box = boxesOf(this.owner)[apart ? 1 : 0];
+    for (let cut = true; cut; ) {
+      this.burials.add(job);
+      const delivery = await this.post(box, { ...(job.envelope ?? blank), origin }, job.data).finally(() => this.burials.delete(job));
+      cut = await this.dropIfCut(box, delivery);
+    }
   }
 
   /** Is for the client. Nobody reads a dead list as a rule, so a burial may be refused until somebody has. */
@@ -167,37 +202,73 @@ export class DeadList {
     await this.jobs();
   }
 
+  /**
+   * Frees the room of a delivered file whose first part has left the mailbox, and says whether it has. An emptying drops
+   * the parts of a file that is still on its way, and the rest gets its receipt all the same.
+   */
+  private async dropIfCut(box: Identity, { envelope, receipt, opening }: Delivery): Promise<boolean> {
+    if (partsOf(envelope!) === 1) return false;
+    const { stream } = receipt.attestation.claim;
+    return this.with(box, async (reader) => {
+      const cut = (await reader.gone([stream]))[0]! > opening.after.number;
+      if (cut) await reader.dropUpTo({ stream, position: receipt.message });
+      return cut;
+    });
+  }
+
   private post(to: Identity, envelope: Envelope, data: Uint8Array) {
     return this.posts.post(to.key, { ...envelope, size: data.length }, new Blob([data as Uint8Array<ArrayBuffer>]), {});
   }
 
-  private async read<T>(use: (reading: Reading, reader: ListReader) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    const [reader, reading, over] = [await this.open(), new Reading(), new Deadline(Infinity, signal)];
-    try {
-      for await (const mail of reader.receive({ untilEmpty: true, signal: over.signal })) {
-        if (fromOf(mail.place.stream.sender) === this.owner.key) reading.add(mail);
-        else await mail.acknowledge(); // anyone can write there
-      }
-      return await use(reading, reader);
-    } finally {
-      over.end();
-      await reader.close();
-    }
+  private async with<T>(box: Identity, use: (reader: ListReader) => Promise<T>): Promise<T> {
+    const reader = await this.open(box);
+    return use(reader).finally(() => reader.close());
   }
 
-  private async move(reading: Reading, reader: ListReader, jobs: DeadJob[]): Promise<number> {
-    for (let first = 0; first < jobs.length; first += retriesAtOnce) {
-      const some = jobs.slice(first, first + retriesAtOnce);
-      await Promise.all(some.map(({ envelope = blank, origin, data }) => this.post(this.owner, { ...envelope, origin }, data)));
-      await this.drop(reading, reader, some);
+  private async read<T>(use: (boxes: Box[]) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const [failed, lapsed] = boxesOf(this.owner);
+    return this.with(failed, (first) => this.with(lapsed, async (second) => {
+      const over = new Deadline(Infinity, signal);
+      const boxes = Promise.all([first, second].map((reader) => this.readBox(reader, over.signal)));
+      return boxes.then(use).finally(() => over.end());
+    }));
+  }
+
+  private async readBox(reader: ListReader, signal: AbortSignal): Promise<Box> {
+    const reading = new Reading();
+    for await (const mail of reader.receive({ untilEmpty: true, signal })) {
+      if (fromOf(mail.place.stream.sender) === this.owner.key) reading.add(mail);
+      else await mail.acknowledge(); // anyone can write there
+    }
+    return { reader, reading };
+  }
+
+  /**
+   * Takes the delivered jobs off the list before it waits for more. The room for those may come only once a job that
+   * is dying has got into the list.
+   */
+  private async move(boxes: Box[], jobs: DeadJob[]): Promise<number> {
+    const [sendings, delivered] = [[] as Promise<unknown>[], new Set<DeadJob | undefined>()];
+    for (let moved = 0; moved < jobs.length; ) {
+      for (const job of jobs.slice(sendings.length, moved + retriesAtOnce)) {
+        const sending = this.post(this.owner, { ...(job.envelope ?? blank), origin: job.origin }, job.data);
+        sending.then(() => delivered.add(job), () => {}); // a failure is thrown in its turn
+        sendings.push(sending);
+      }
+      await sendings[moved];
+      const first = moved++;
+      while (delivered.has(jobs[moved])) moved++;
+      await this.drop(boxes, jobs.slice(first, moved));
     }
     return jobs.length;
   }
 
-  private async drop(reading: Reading, reader: ListReader, jobs: DeadJob[]): Promise<void> {
-    const { named, last } = reading.remove(jobs);
-    await last?.acknowledge();
-    await reader.flush();
-    if (named.length > 0) await this.post(reader.identity, { ...blank, type: removalType }, hex.decode(named.join("")));
+  private async drop(boxes: Box[], jobs: DeadJob[]): Promise<void> {
+    for (const { reader, reading } of boxes) {
+      const { named, last } = reading.remove(jobs);
+      await last?.acknowledge();
+      await reader.flush();
+      if (named.length > 0) await this.post(reader.identity, { ...blank, type: removalType }, hex.decode(named.join("")));
+    }
   }
 }

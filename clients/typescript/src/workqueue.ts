@@ -6,9 +6,11 @@
 import { type DeadList, hasDeadList, NoDeadListError, type Original, originalOf } from "./deadlist.js";
 import { maxAttempts, shortReason } from "./envelope.js";
 import { type Identity, parseIdentity } from "./identity.js";
-import type { ReceiveOptions } from "./inbox.js";
+import { IncompleteError, type ReceiveOptions } from "./inbox.js";
+import { first, JobTurns, shift } from "./jobturns.js";
+import { type Place, type Stream, streamID } from "./mail.js";
 import type { Contents } from "./mailbox.js";
-import { Deadline, sleep } from "./patience.js";
+import { Deadline, sleep, within } from "./patience.js";
 import type { Mail } from "./received.js";
 import type { Surroundings } from "./section.js";
 import { fromOf } from "./signer.js";
@@ -19,9 +21,14 @@ const groupAttempts = 10;
 const [firstBackoff, lastBackoff, maxDelay] = [100, 30_000, 24 * 3_600_000];
 /** No more mail is read while the jobs that have not ended take so much memory. */
 const [maxHeld, jobOverhead] = [256 << 20, 512];
-/** How long the first job with a limit waits for the dead list to be read. */
+/** How long the first job waits for the dead list to be read. */
 const deadListTime = 5_000;
 const buryPause = 10_000;
+/** How often the section is asked whether jobs that fail have been discarded elsewhere. */
+const siftEvery = 10_000;
+/** How long an incomplete drain waits for jobs that need only the network. */
+const windUpTime = 10_000;
+const interrupted = "the queue stopped during the last attempt";
 
 export interface WorkOptions extends ReceiveOptions {
   /** How many jobs may run at once. By default 1. */
@@ -79,6 +86,10 @@ interface Entry extends Progress {
   /** Is dropped once the job has ended. */
   job: Original | undefined;
   acknowledge: () => Promise<void>;
+  /** In the mailbox, which for a copy of a dead job is not the job's own. */
+  place: Place;
+  /** Counts the letters in the order of their arrival. */
+  serial: number;
   /** Of its record. A letter that may come again in a better form has none, and cannot die. */
   name: string | undefined;
   saved: boolean;
@@ -91,51 +102,13 @@ interface Entry extends Progress {
   over: Deadline;
 }
 
-/** Decides which of the lines' first jobs goes next. Senders take turns. Jobs that have failed get at most half of the workers. */
-class Turns {
-  private readonly fresh = new Map<string, Set<Entry>>();
-  private readonly failed = new Set<Entry>();
-  private busy = 0;
-  private retrying = 0;
-  private retriedLast = false;
-
-  constructor(private readonly workers: number) {}
-
-  get idle(): boolean {
-    return this.busy === 0;
+/** A worker may throw anything, and even turning that into text may throw. */
+function reasonOf(error: unknown): string {
+  try {
+    return String(error instanceof Error ? (error.message ?? error.name) : error);
+  } catch {
+    return "its worker has thrown something that has no text";
   }
-
-  add(entry: Entry): void {
-    const { from } = entry.job!;
-    if (entry.pause > 0) this.failed.add(entry);
-    else this.fresh.set(from, (this.fresh.get(from) ?? new Set()).add(entry));
-  }
-
-  /** Gives the next job a worker, and returns what frees that. */
-  take(): [Entry, () => void] | undefined {
-    const mayRetry = this.failed.size > 0 && this.retrying < Math.max(this.workers >> 1, 1);
-    if (this.busy === this.workers || (!mayRetry && this.fresh.size === 0)) return undefined;
-    const retries = (this.retriedLast = mayRetry && (this.fresh.size === 0 || !this.retriedLast));
-    const count = (step: number) => void ((this.busy += step), (this.retrying += retries ? step : 0));
-    count(1);
-    return [retries ? shift(this.failed) : this.takeFresh(), () => count(-1)];
-  }
-
-  private takeFresh(): Entry {
-    const [from, entries] = this.fresh.entries().next().value!;
-    const entry = shift(entries);
-    this.fresh.delete(from);
-    if (entries.size > 0) this.fresh.set(from, entries);
-    return entry;
-  }
-}
-
-const first = <T>(set: Set<T> | undefined): T | undefined => set?.values().next().value;
-
-function shift<T>(set: Set<T>): T {
-  const value = first(set)!;
-  set.delete(value);
-  return value;
 }
 
 /** The store's records of jobs. A store is loaded only as its client opens, so they are kept here from queue to queue. */
@@ -163,6 +136,8 @@ interface JobSource {
   readonly deadList: DeadList;
   receive(options: ReceiveOptions): AsyncIterable<Mail>;
   mailbox(): Promise<Contents>;
+  allows(job: Original, signal: AbortSignal): Promise<boolean>;
+  gone(streams: Stream[], signal: AbortSignal): Promise<bigint[]>;
 }
 
 export class WorkQueue {
@@ -174,11 +149,16 @@ export class WorkQueue {
   private readonly tasks = new Set<Promise<void>>();
   /** The first jobs of lines that would have died in this run, if there were a dead list. */
   private readonly stuck = new Set<Entry>();
+  /** The salvaged jobs that have not ended, by the IDs of their letters. */
+  private readonly salvaged = new Map<Hex, Entry>();
+  /** For each line, the serial of the latest proved job that has been put at its end. */
+  private readonly lastProved = new WeakMap<Set<Entry>, number>();
   private readonly deathless: boolean;
-  private readonly turns: Turns;
+  private readonly turns: JobTurns<Entry>;
   private readonly life: Deadline;
   private deaths?: Promise<Map<Hex, number>>;
   private held = 0;
+  private serial = 0;
   private wake = () => {};
   private failure?: { error: unknown };
 
@@ -191,7 +171,7 @@ export class WorkQueue {
     must([workers, attempts].every((n) => Number.isInteger(n) && n >= 1), "workers and attempts are whole numbers from 1 up");
     this.deathless = !hasDeadList(client.identity);
     if (this.deathless && options.attempts !== undefined) throw new NoDeadListError();
-    this.turns = new Turns(workers);
+    this.turns = new JobTurns(workers);
     this.life = new Deadline(Infinity, around.closed, signal);
   }
 
@@ -200,12 +180,16 @@ export class WorkQueue {
     void this.life.ended().then(() => this.wake());
     try {
       this.restore();
+      this.start(this.keepSifting());
       for await (const mail of this.client.receive({ ...this.options, signal })) {
         await this.add(mail);
         await this.awaitHeld(maxHeld);
       }
       await this.awaitHeld(1);
       if (this.options.untilEmpty && this.held > 0) signal.throwIfAborted();
+    } catch (error) {
+      if (error instanceof IncompleteError) await this.windUp();
+      throw error;
     } finally {
       this.life.end();
       while (this.tasks.size > 0) await Promise.all(this.tasks);
@@ -216,10 +200,39 @@ export class WorkQueue {
   /** Returns what ends the jobs that are here now, for a sender whose mail has been discarded since. */
   discarding(): (sender: Hex) => void {
     const held = new Map([...this.unacked].map(([sender, entries]) => [sender, [...entries]]));
-    return (sender) => {
-      const entries = (held.get(sender) ?? []).filter(({ job }) => job).reverse(); // so that none is lent meanwhile
-      for (const entry of entries) this.start(this.end(entry));
-    };
+    return (sender) => this.forget(held.get(sender) ?? []);
+  }
+
+  private forget(entries: Entry[]): void {
+    for (const entry of entries.filter(({ job }) => job).reverse()) this.start(this.end(entry)); // so that none is lent meanwhile
+  }
+
+  /** Finds the discards that are made elsewhere, among the jobs of senders who have one that fails. */
+  private async keepSifting(): Promise<void> {
+    const { signal } = this.life;
+    for (await sleep(siftEvery, signal); !signal.aborted; await sleep(siftEvery, signal)) {
+      const fails = ({ job, pause, name }: Entry) => job && pause > 0 && name;
+      const entries = [...this.unacked.values()].map((set) => [...set]).filter((all) => all.some(fails)).flat();
+      const streams = new Map(entries.map(({ place }) => [streamID(place.stream), place.stream]));
+      const ask = (signal: AbortSignal) => this.client.gone([...streams.values()], signal);
+      const numbers = await within(siftEvery, signal, ask).catch(() => []); // the next round tries again
+      const gone = new Map([...streams.keys()].map((id, at) => [id, numbers[at] ?? 0n]));
+      this.forget(entries.filter(({ place }) => place.position.number <= gone.get(streamID(place.stream))!));
+    }
+  }
+
+  /**
+   * Works off the jobs of an incomplete drain. Burials may need the quorum that the drain has lacked, so it gives up once
+   * only those are left, and none has ended for a while.
+   */
+  private async windUp(): Promise<void> {
+    const done = this.awaitHeld(1).then(() => true, () => true); // stuck jobs end it too
+    for (let before = -1; ; ) {
+      const onlyDying = [...this.lines.values()].every((line) => first(line)!.state === "dying");
+      if (onlyDying && this.held === before) return;
+      before = onlyDying ? this.held : -1;
+      if (await Promise.race([done, sleep(windUpTime, this.life.signal)])) return;
+    }
   }
 
   private restore(): void {
@@ -265,20 +278,43 @@ export class WorkQueue {
     const group = job.envelope?.group ?? "";
     const name = mail.proof === "section" && !mail.incomplete ? `job-${mail.id}` : undefined;
     const limit = name ? (this.options.attempts ?? (group ? groupAttempts : Infinity)) : Infinity;
-    const deaths = limit < Infinity && !this.deathless ? (await (this.deaths ??= this.readDeaths())).get(job.id) : undefined;
+    const deaths = name && !this.deathless ? (await (this.deaths ??= this.readDeaths())).get(job.id) : undefined;
     const saved = this.records.get(name ?? "");
     this.records.delete(name ?? "");
     const entry: Entry = {
       sender, state: "waiting", attempts: 0, due: 0, reason: "", ...saved, job, acknowledge: mail.acknowledge, name,
       saved: saved !== undefined, writes: new Queue(), line: `${job.from} ${group}`, limit, pause: 0,
-      over: new Deadline(Infinity, this.life.signal),
+      place: mail.place, serial: ++this.serial, over: new Deadline(Infinity, this.life.signal),
     };
+    const hasEnded = entry.state === "ended" || (deaths ?? 0) > (job.origin?.deaths ?? 0);
+    const twin = name ? this.salvaged.get(mail.id) : undefined;
+    if (twin && !hasEnded && !saved && this.prove(twin, entry)) return;
     this.held += job.data.length + jobOverhead;
     this.unacked.set(sender, (this.unacked.get(sender) ?? new Set()).add(entry));
-    if (entry.state === "ended" || (deaths ?? 0) > (job.origin?.deaths ?? 0)) return this.start(this.end(entry));
+    if (twin) this.start(this.end(twin));
+    if (hasEnded) return this.start(this.end(entry));
     const line = (this.lines.get(entry.line) ?? new Set()).add(entry);
     this.lines.set(entry.line, line);
+    if (mail.proof === "section") this.lastProved.set(line, entry.serial);
+    else this.salvaged.set(mail.id, entry);
     if (line.size === 1) this.schedule(entry);
+  }
+
+  /**
+   * Puts a proved letter in the place of its salvaged twin, which cannot die, and so would hold up their line for as long
+   * as it fails. It refuses if the letter would then overtake another proved one.
+   */
+  private prove(twin: Entry, { job, acknowledge, name, limit, place, over }: Entry): boolean {
+    const line = this.lines.get(twin.line);
+    if (!line || (this.lastProved.get(line) ?? 0) > twin.serial) return false;
+    over.end();
+    this.salvaged.delete(place.position.hash);
+    this.held += job!.data.length - twin.job!.data.length;
+    Object.assign(twin, { job, acknowledge, name, limit, place, attempts: 0, reason: "" });
+    const unacked = this.unacked.get(twin.sender)!;
+    unacked.delete(twin);
+    unacked.add(twin); // its acknowledgement covers all that has come before the proved letter
+    return true;
   }
 
   /** Keeps a dead job from running again, if the store was lost before the job was acknowledged. */
@@ -305,7 +341,11 @@ export class WorkQueue {
   }
 
   private offer(entry: Entry): void {
-    this.turns.add(entry);
+    // A crash counts against every job that is out. One that has used half of its attempts must show whether it is the cause.
+    const isSuspect = !this.deathless && entry.reason === interrupted && entry.attempts >= entry.limit / 2;
+    if (isSuspect) this.turns.suspects.add(entry);
+    else if (entry.pause > 0) this.turns.failed.add(entry);
+    else this.turns.addFresh(entry.job!.from, entry);
     this.lend();
   }
 
@@ -320,7 +360,7 @@ export class WorkQueue {
   private async attempt(entry: Entry, job: Original): Promise<void> {
     // The attempt is saved as a failure, since it may be this job that stops the program.
     const attempt = Math.min(entry.attempts + 1, maxAttempts);
-    Object.assign(entry, { attempts: attempt, due: 0, reason: "the queue stopped during the last attempt" });
+    Object.assign(entry, { attempts: attempt, due: 0, reason: interrupted });
     if (entry.limit < Infinity) await this.save(entry);
     const { signal } = entry.over;
     const { deadline } = job.envelope ?? {};
@@ -328,9 +368,10 @@ export class WorkQueue {
       signal.throwIfAborted();
       await this.worker({ ...job, data: job.data.slice(), ...(deadline && { lapsed: deadline < new Date() }), attempt, signal });
     } catch (error) {
-      return entry.job && this.giveBack(entry, error);
+      if (entry.job === job) return this.giveBack(entry, error);
     }
-    if (entry.job) await this.end(entry);
+    if (entry.job === job) await this.end(entry);
+    else if (entry.job) this.schedule(entry); // its proved letter has come meanwhile
   }
 
   private async giveBack(entry: Entry, error: unknown): Promise<void> {
@@ -341,7 +382,7 @@ export class WorkQueue {
     this.around.onTrouble(error);
     entry.pause = Math.min(Math.max(2 * entry.pause, firstBackoff), lastBackoff);
     entry.due = Date.now() + Math.ceil(error instanceof RetryError ? error.delay : entry.pause);
-    entry.reason = error instanceof Error ? error.message : String(error);
+    entry.reason = reasonOf(error);
     const isBad = error instanceof BadJobError && entry.name !== undefined;
     if (isBad && this.deathless) this.around.onTrouble(new NoDeadListError(undefined, { cause: error }));
     if (this.deathless && (isBad || this.isOverdone(entry) || this.stuck.has(entry))) this.stick(entry, error);
@@ -361,10 +402,16 @@ export class WorkQueue {
     entry.state = "dying";
     await this.save(entry);
     for (let job; (job = entry.job) && !this.life.signal.aborted; await sleep(buryPause, entry.over.signal)) {
-      const copy = this.client.deadList.bury(job, entry.attempts, entry.reason);
+      const copy = this.sendCopy(entry, job);
       const buried = copy.then(() => true, (error) => (this.around.onTrouble(error), false));
       if (await Promise.race([buried, entry.over.ended().then(() => false)])) return entry.job && this.end(entry);
     }
+  }
+
+  private async sendCopy({ attempts, reason, over }: Entry, job: Original): Promise<void> {
+    const hasLapsed = (job.envelope?.deadline?.getTime() ?? Infinity) < Date.now();
+    const apart = hasLapsed && !(await this.client.allows(job, over.signal));
+    await this.client.deadList.bury(job, attempts, reason, apart);
   }
 
   private save(entry: Entry): Promise<void> {
@@ -379,11 +426,12 @@ export class WorkQueue {
     const size = entry.job!.data.length + jobOverhead;
     Object.assign(entry, { job: undefined, state: "ended", reason: "" });
     this.stuck.delete(entry);
+    if (!entry.name) this.salvaged.delete(entry.place.position.hash);
     entry.over.end(new Error("the job is no longer with this worker"));
     const [unacked, prefix] = [this.unacked.get(entry.sender)!, [] as Entry[]];
     while (unacked.size > 0 && !first(unacked)!.job) prefix.push(shift(unacked));
     if (unacked.size === 0) this.unacked.delete(entry.sender);
-    await (prefix.length > 0 ? Promise.all(prefix.map(({ acknowledge }) => acknowledge())) : this.save(entry));
+    await Promise.all([...prefix.map(({ acknowledge }) => acknowledge()), prefix.includes(entry) || this.save(entry)]);
     for (const { name, saved, writes } of prefix) {
       if (saved) this.start(writes.run(() => this.store.delete(name!)));
     }

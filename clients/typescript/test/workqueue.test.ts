@@ -4,7 +4,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { RefusedError } from "../src/api.js";
 import {
-  BadJobError, Client, Identity, type Job, memoryStore, type Network, type Options, parseNetwork, RetryError,
+  BadJobError, Client, Identity, IncompleteError, type Job, type Mail, memoryStore, type Network, type Options, parseNetwork, RetryError,
 } from "../src/index.js";
 import { startNetwork } from "./network.js";
 
@@ -144,6 +144,105 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
     assert.deepEqual((await local.go("dead", "worker")).map(({ text, dead }) => [text, dead.times]), [["bare", 2]]);
     await bob.deadList.empty();
     assert.deepEqual(await local.go("dead", "worker"), []);
+  });
+
+  test("a worker may throw anything", async (t) => {
+    const bob = await open(t);
+    await post(t, bob.identity, "a", "b", "c");
+    const thrown = [Object.assign(new Error(), { message: ["x", "y"] }), Object.assign(new Error(), { message: undefined }), Object.create(null)];
+    await bob.work(() => Promise.reject(thrown.shift()), { attempts: 1, untilEmpty: true });
+    const reasons = (await bob.deadList.jobs()).map(({ origin }) => origin.reason);
+    assert.deepEqual(reasons.sort(), ["Error", "its worker has thrown something that has no text", "x,y"]);
+  });
+
+  test("a file that an emptying has cut is buried again", async (t) => {
+    const [bob, file] = [await open(t), randomBytes(100_000)];
+    await (await open(t)).post(bob.identity.toString(), file);
+    const { posts } = bob as any;
+    const send = posts.post.bind(posts);
+    t.mock.method(posts, "post").mock.mockImplementationOnce(async (...args: unknown[]) => {
+      const delivery = await send(...args);
+      await bob.deadList.empty();
+      return delivery;
+    });
+    await bob.work(() => Promise.reject(new BadJobError("bad")), { untilEmpty: true });
+    assert.deepEqual((await bob.deadList.jobs()).map(({ data }) => file.equals(data)), [true]);
+  });
+
+  test("a lapsed job is on the list for Go too, and a job without a group stays dead", async (t) => {
+    await local.go("keygen", "late");
+    const identity = await local.identity("late");
+    const [alice, bob, stop] = [await open(t), await open(t, { identity }), new AbortController()];
+    await alice.post(identity.toString(), "slow", { group: "g" });
+    await alice.post(identity.toString(), "late", { deadline: new Date(1) });
+    await alice.send(identity.toString(), "next");
+    await bob.work((job) => {
+      if (text(job) === "next") return stop.abort();
+      throw job.lapsed ? new BadJobError("late") : new RetryError(60_000);
+    }, { signal: stop.signal });
+    assert.deepEqual((await local.go("dead", "late")).map(({ text }) => text), ["late"]);
+    const [heir, had] = [await open(t, { identity }), [] as string[]];
+    await heir.work((job) => had.push(text(job)), { untilEmpty: true });
+    assert.deepEqual([had.sort(), await heir.deadList.retryAll(), await heir.deadList.jobs()], [["next", "slow"], 1, []]);
+  });
+
+  test("a retry frees the room of each job that is delivered", async (t) => {
+    const bob = await open(t);
+    await post(t, bob.identity, "a1", "a2");
+    await bob.work(() => Promise.reject(new BadJobError("bad")), { untilEmpty: true });
+    t.mock.method((bob as any).posts, "post").mock.mockImplementationOnce(() => Promise.reject(new Error("no room")), 1);
+    await assert.rejects(bob.deadList.retryAll(), /no room/);
+    assert.deepEqual((await bob.deadList.jobs()).map(text), ["a2"]);
+  });
+
+  test("a job that fails is let go once another client has discarded it", async (t) => {
+    const bob = await open(t);
+    await post(t, bob.identity, "a1");
+    const other = await open(t, { identity: bob.identity });
+    await bob.work(async () => {
+      await other.discard(() => true);
+      throw new RetryError(3_600_000);
+    }, { untilEmpty: true });
+    assert.deepEqual(await bob.deadList.jobs(), []);
+  });
+
+  test("an incomplete drain works off its jobs, and a proved job replaces its salvaged twin", async (t) => {
+    const bob = await open(t);
+    await post(t, bob.identity, "a-bad", "a-good");
+    const [letters, had] = [[] as Mail[], [] as string[]];
+    for await (const mail of bob.receive({ untilEmpty: true })) letters.push(mail);
+    t.mock.method(bob, "receive", async function* () {
+      yield* letters.map((mail) => ({ ...mail, proof: "sender", acknowledge: async () => {} }));
+      yield* letters;
+      throw new IncompleteError();
+    });
+    await assert.rejects(bob.work(async (job) => {
+      await sleep(50, undefined, { signal: job.signal });
+      if (job.proof === "section") had.push(text(job));
+      if (text(job) === "a-bad") throw new Error("no");
+    }, { attempts: 2, untilEmpty: true }), IncompleteError);
+    assert.deepEqual([had, (await bob.deadList.jobs()).map(text)], [["a-bad", "a-bad", "a-good"], ["a-bad"]]);
+  });
+
+  test("the jobs that a crash has cut short make their last attempts alone", async (t) => {
+    const [identity, store, copy, stop] = [new Identity(), memoryStore(), memoryStore(), new AbortController()];
+    await post(t, identity, "a", "b", "c");
+    let [running, most] = [0, 0];
+    const options = { workers: 3, attempts: 2 };
+    await (await open(t, { identity, store })).work(async ({ signal }) => {
+      if (++running === 3) {
+        for (const [name, value] of await store.load()) await copy.put(name, value);
+        stop.abort();
+      }
+      await sleep(60_000, undefined, { signal });
+    }, { ...options, signal: stop.signal });
+    running = 0;
+    await (await open(t, { identity, store: copy })).work(async () => {
+      most = Math.max(most, ++running);
+      await sleep(100);
+      running--;
+    }, { ...options, untilEmpty: true });
+    assert.equal(most, 1);
   });
 
   test("a discard ends its sender's jobs, and bad options are refused", async (t) => {

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -35,13 +36,14 @@ const (
 	interrupted = "the queue stopped during the last attempt"
 )
 
-// jobState is how far a job has come. The first three are saved.
+// jobState is how far a job has come. All but the last are saved.
 type jobState uint8
 
 const (
-	jobWaiting jobState = iota
-	jobDying            // its copy is on its way to the dead list
-	jobEnded            // finished, dead or discarded
+	jobWaiting    jobState = iota
+	jobDying               // its copy is on its way to the dead list
+	jobEnded               // finished, dead or discarded
+	jobConfirming          // it is done, and its confirmation has yet to be saved
 	jobLent
 )
 
@@ -55,6 +57,8 @@ type Job[L any] struct {
 	Size     int64
 	// Provisional is for a letter that may come again in a better form. It has no record, and cannot die.
 	Provisional bool
+	// Salvaged is for a provisional letter that the section's own copy replaces, if that comes.
+	Salvaged bool
 
 	progress
 	serial  uint64 // in the order of arrival
@@ -78,6 +82,9 @@ func (p *progress) Reason() string { return p.reason }
 // IsDying reports whether the job waits for the receipt of its copy.
 func (p *progress) IsDying() bool { return p.state == jobDying }
 
+// IsConfirming reports whether the job is done, and waits for its confirmation to be saved.
+func (p *progress) IsConfirming() bool { return p.state == jobConfirming }
+
 // savedJob is a job's record.
 type savedJob struct {
 	stream mail.Stream
@@ -89,7 +96,7 @@ type savedJob struct {
 func (s *savedJob) Code(c *wire.Coder) {
 	s.stream.Code(c)
 	c.Uint(&s.number)
-	wire.Small(c, &s.state, jobEnded)
+	wire.Small(c, &s.state, jobConfirming)
 	wire.Small(c, &s.attempts, mail.MaxAttempts)
 	c.Time(&s.due)
 	c.String(&s.reason, maxReason)
@@ -119,6 +126,8 @@ type JobEffects[L any] struct {
 	Acks    []*Job[L] // are acknowledged, each sender's in order
 	Records []Record  // are saved, before a worker hears the result of its call
 	Dying   []*Job[L] // are copied to the dead list once the records are saved, and then given to Buried
+	// Confirming are confirmed once the records are saved, and then given to Confirmed.
+	Confirming []*Job[L]
 }
 
 // WorkQueue shares letters out among workers. It lends only the first job of each line. It does no I/O.
@@ -128,6 +137,7 @@ type WorkQueue[L any] struct {
 	unacked  map[quorum.PublicKey][]*Job[L] // by the stream's identity, in the order of arrival
 	saved    map[quorum.Hash]savedJob       // the records whose letters have yet to come in this run
 	gone     map[mail.Stream]uint64         // so far some streams have left the mailbox
+	salvaged map[quorum.Hash]*Job[L]        // that have not ended
 	turns    jobTurns[L]
 	serial   uint64
 	held     int64
@@ -142,6 +152,7 @@ func NewWorkQueue[L any](workers, attempts int, records []Record) (*WorkQueue[L]
 	q := &WorkQueue[L]{
 		attempts: attempts, lines: map[lineKey][]*Job[L]{}, unacked: map[quorum.PublicKey][]*Job[L]{},
 		saved: map[quorum.Hash]savedJob{}, gone: map[mail.Stream]uint64{}, turns: newJobTurns[L](workers),
+		salvaged: map[quorum.Hash]*Job[L]{},
 	}
 	for r := range inTable(records, tableJob) {
 		var id quorum.Hash
@@ -158,17 +169,36 @@ func NewWorkQueue[L any](workers, attempts int, records []Record) (*WorkQueue[L]
 // Held returns about how much memory the jobs take that have not ended. It is zero once all have.
 func (q *WorkQueue[L]) Held() int64 { return q.held }
 
+// NeedsWorkers reports whether the first job of any line is with a worker, or waits for one.
+func (q *WorkQueue[L]) NeedsWorkers() bool {
+	for _, line := range q.lines {
+		if line[0].state == jobWaiting || line[0].state == jobLent {
+			return true
+		}
+	}
+	return false
+}
+
 // IsLimited reports whether a job has a set number of attempts.
 func (q *WorkQueue[L]) IsLimited(j *Job[L]) bool {
 	return !j.Provisional && (q.attempts > 0 || j.Group != "")
 }
 
+// limit returns after how many attempts a job dies.
+func (q *WorkQueue[L]) limit(j *Job[L]) (attempts int, dies bool) {
+	return cmp.Or(q.attempts, GroupAttempts), q.attempts != Deathless && q.IsLimited(j)
+}
+
 func (q *WorkQueue[L]) isSpent(j *Job[L]) bool {
-	limit := q.attempts
-	if limit == 0 {
-		limit = GroupAttempts
-	}
-	return limit != Deathless && q.IsLimited(j) && j.attempts >= limit
+	limit, dies := q.limit(j)
+	return dies && j.attempts >= limit
+}
+
+// isSuspect reports whether a job must run alone. A crash counts against every job that is out, so a job that has used
+// half of its attempts, the latest in a crash, must show whether it is the cause.
+func (q *WorkQueue[L]) isSuspect(j *Job[L]) bool {
+	limit, dies := q.limit(j)
+	return dies && j.reason == interrupted && j.attempts >= limit-limit/2
 }
 
 // Add takes the next letter that the reader has yielded. One that is known to be on the dead list ends at once.
@@ -183,11 +213,24 @@ func (q *WorkQueue[L]) Add(now time.Time, j *Job[L], isDead bool) {
 	if latest := now.Add(MaxDelay); j.due.After(latest) { // the clock has been set back
 		j.due = latest
 	}
+	twin := q.twinOf(j)
 	if isDead || j.state == jobEnded || q.isGone(j.Stream, j.Position.Number) {
 		q.end(now, j)
-		return
+	} else {
+		q.enter(now, j, twin)
 	}
-	line := append(q.lines[j.line()], j)
+	if twin != nil {
+		q.replace(now, twin)
+	}
+}
+
+// enter puts a job in its line.
+func (q *WorkQueue[L]) enter(now time.Time, j, twin *Job[L]) {
+	if j.Salvaged {
+		q.salvaged[j.Position.Hash] = j
+	}
+	line := q.lines[j.line()]
+	line = slices.Insert(line, placeBehind(twin, line), j)
 	q.lines[j.line()] = line
 	if len(line) == 1 {
 		q.schedule(now, j)
@@ -196,14 +239,21 @@ func (q *WorkQueue[L]) Add(now time.Time, j *Job[L], isDead bool) {
 
 // schedule is for a job that has become the first of its line.
 func (q *WorkQueue[L]) schedule(now time.Time, j *Job[L]) {
+	if j.state == jobConfirming {
+		q.effects.Confirming = append(q.effects.Confirming, j)
+		return
+	}
 	if q.attempts == Deathless {
 		q.spare(now, j)
 	}
-	if j.state == jobDying || q.isSpent(j) {
+	switch {
+	case j.state == jobDying || q.isSpent(j):
 		q.kill(j)
-		return
+	case q.isSuspect(j):
+		q.turns.suspects = append(q.turns.suspects, j)
+	default:
+		q.turns.add(now, j)
 	}
-	q.turns.add(now, j)
 }
 
 // Lend returns the next job, or else nil and when to ask again unless something else happens first. That may be never.
@@ -227,9 +277,31 @@ func (q *WorkQueue[L]) Finish(now time.Time, j *Job[L]) {
 	q.end(now, j)
 }
 
+// Succeed is Finish for a job that is to be confirmed. From now on it neither dies nor is lent, also after a crash.
+func (q *WorkQueue[L]) Succeed(now time.Time, j *Job[L]) {
+	j.mustBe(jobLent)
+	q.turns.release(j)
+	q.unstick(j)
+	j.state, j.reason = jobConfirming, ""
+	q.save(j)
+	q.schedule(now, j)
+}
+
+// Confirmed says that a job's confirmation is saved. The job may have been discarded meanwhile.
+func (q *WorkQueue[L]) Confirmed(now time.Time, j *Job[L]) {
+	if j.state != jobEnded {
+		j.mustBe(jobConfirming)
+		q.end(now, j)
+	}
+}
+
 // GiveBack is for a job that is lent. The later jobs of its line go on waiting.
 func (q *WorkQueue[L]) GiveBack(now time.Time, j *Job[L], f Failure) {
 	j.mustBe(jobLent)
+	if j.lending.replaced {
+		q.end(now, j)
+		return
+	}
 	j.state, j.reason = jobWaiting, mail.ShortReason(f.Reason)
 	if f.Unattempted {
 		j.attempts--
@@ -277,8 +349,9 @@ func (q *WorkQueue[L]) markEnded(j *Job[L]) {
 	if j.state == jobLent {
 		q.turns.release(j)
 	}
-	if j.IsStuck() {
-		q.stuck--
+	q.unstick(j)
+	if j.Salvaged {
+		delete(q.salvaged, j.Position.Hash)
 	}
 	j.state, j.reason, q.held = jobEnded, "", q.held-j.Size-JobOverhead
 	q.effects.Ended = append(q.effects.Ended, j)

@@ -37,6 +37,13 @@ func (q *WorkQueue[L]) stick(j *Job[L], f Failure) Failure {
 	return f
 }
 
+func (q *WorkQueue[L]) unstick(j *Job[L]) {
+	if j.IsStuck() {
+		j.lending.stuck = false
+		q.stuck--
+	}
+}
+
 // Drain says that the queue is to stop once it can get no further. It then lends nothing while all its lines are stuck.
 func (q *WorkQueue[L]) Drain() { q.draining = true }
 

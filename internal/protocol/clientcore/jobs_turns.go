@@ -14,10 +14,11 @@ const quickFailures = time.Second
 
 // lending is what one run of a queue knows of a job's attempts.
 type lending struct {
-	began time.Time     // the latest
-	pause time.Duration // the latest backoff; zero until the job has failed
-	spent time.Duration // on failures
-	stuck bool          // see jobs_stuck.go
+	began    time.Time     // the latest
+	pause    time.Duration // the latest backoff; zero until the job has failed
+	spent    time.Duration // on failures
+	stuck    bool          // see jobs_stuck.go
+	replaced bool          // see jobs_salvaged.go
 }
 
 // jobTurns decides which of the lines' first jobs goes next. Senders take turns, each with its oldest job.
@@ -25,6 +26,8 @@ type lending struct {
 // A job that fails holds up only its own line, whose sender may be anyone. A failure may be slow, so jobs that have
 // failed get at most half of the workers. They go in the order in which they are due, but quick ones first. A single
 // worker tries no slow one again until the others have had as much time as the last failure took.
+//
+// A suspect of a crash goes before all others, and alone.
 //
 // A job that ends while it waits here is dropped when its turn comes.
 type jobTurns[L any] struct {
@@ -36,6 +39,9 @@ type jobTurns[L any] struct {
 	quick, slow []*Job[L] // have failed; by when they are due
 	restUntil   time.Time // no slow job goes before then
 	retriedLast bool      // fresh and failed jobs alternate
+
+	suspects []*Job[L]
+	alone    bool // a suspect has a worker
 }
 
 func newJobTurns[L any](workers int) jobTurns[L] {
@@ -56,7 +62,7 @@ func (t *jobTurns[L]) add(now time.Time, j *Job[L]) {
 
 // release frees a job's worker.
 func (t *jobTurns[L]) release(j *Job[L]) {
-	t.busy--
+	t.busy, t.alone = t.busy-1, false
 	if j.lending.pause > 0 {
 		t.retrying--
 	}
@@ -88,10 +94,15 @@ func insertByDue[L any](jobs []*Job[L], j *Job[L]) []*Job[L] {
 
 // take gives the next job a worker. If there is none, it says when a failed one is due.
 func (t *jobTurns[L]) take(now time.Time) (j *Job[L], again time.Time) {
-	for t.busy < t.workers {
+	for t.busy < t.workers && !t.alone {
 		failed, due := t.nextFailed(now)
 		isDue := failed != nil && !due.After(now)
+		isSuspect := len(t.suspects) > 0
 		switch {
+		case isSuspect && t.busy > 0 && t.suspects[0].state != jobEnded:
+			return nil, time.Time{}
+		case isSuspect:
+			j, t.suspects = t.suspects[0], t.suspects[1:]
 		case len(t.senders) > 0 && (!isDue || t.retriedLast):
 			j = t.takeFresh()
 		case isDue:
@@ -103,7 +114,7 @@ func (t *jobTurns[L]) take(now time.Time) (j *Job[L], again time.Time) {
 		if j.state == jobEnded {
 			continue
 		}
-		t.busy++
+		t.busy, t.alone = t.busy+1, isSuspect
 		j.lending.began, t.retriedLast = now, j.lending.pause > 0
 		if t.retriedLast {
 			t.retrying++
