@@ -173,6 +173,33 @@ func TestMailOfAnEarlierStreamThatReturnsIsLate(t *testing.T) {
 	})
 }
 
+// The second stream has asked for its rank, which is therefore only just above the first's.
+func TestMailThatReturnsAfterARestoreIsLate(t *testing.T) {
+	inWorld(t, func(w *world) {
+		reader, now := w.readers(true), time.Now()
+		rank := mail.RankAt(now.Add(-time.Minute))
+		for _, n := range w.members(bob()) {
+			w.do(func() { n.conduct = altering(func(e call.Mail) call.Event { return call.Mail{Runs: e.Runs, Restored: now} }) })
+		}
+		w.hold(w.chainOf(1, rank+5, nil, "2"), 0, 1)
+		w.marked(reader(), "2")
+		w.hold(w.chainOf(2, rank, nil, "1"), 0, 1)
+		w.marked(reader(), "1 late")
+	})
+}
+
+// The restored section has the start of a stream that has been read further. Each drain is a new client's.
+func TestADrainDropsReadMailThatARestoreHasBroughtBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		reader, messages := w.readers(true), w.chainOf(1, 0, nil, "1", "2", "3")
+		w.hold(messages, 0, 3)
+		w.marked(reader(), "1", "2", "3")
+		w.do(func() { delete(w.boxes, messages[0].Stream) })
+		w.hold(messages, 0, 2)
+		w.marked(reader())
+	})
+}
+
 // The sender saves a message while its section is down, and then restarts.
 func TestASenderRanksItsMailAboveWhatIsLost(t *testing.T) {
 	inWorld(t, func(w *world) {

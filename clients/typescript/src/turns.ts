@@ -26,8 +26,8 @@ export interface Turn {
 
 /** Compares a message with the other names of its stream, and with its sender's other streams. */
 export class Turns {
-  /** When the reader's section was last founded again, or 0. */
-  refounded = 0;
+  /** The latest time at which the section is known to have lost mail. */
+  private loss = 0;
   /** By their original stream. */
   private readonly sequels = new Map<Hex, Map<Hex, Stream>>();
   /** The highest that has been handed out, by stream and by sender. */
@@ -40,6 +40,11 @@ export class Turns {
     if (!isSequel(stream)) return;
     const id = streamID(originalStream(stream));
     this.sequels.set(id, (this.sequels.get(id) ?? new Map<Hex, Stream>()).set(stream.nonce, stream));
+  }
+
+  /** Notes when the section was refounded, and when it was found to have been restored. */
+  noteLoss(refounded: number, restored: number): void {
+    this.loss = Math.max(this.loss, refounded, restored);
   }
 
   rankOf(stream: Stream): bigint {
@@ -69,6 +74,6 @@ export class Turns {
   private overtaken(stream: Stream): boolean {
     const [rank, top] = [this.rankOf(stream), this.ranks.get(stream.sender) ?? 0n];
     if (rank === 0n || rank >= top) return false;
-    return (fromClock(rank) && top - rank > onItsWay) || rank < BigInt(this.refounded) * rankStep;
+    return (fromClock(rank) && top - rank > onItsWay) || rank < BigInt(this.loss) * rankStep;
   }
 }

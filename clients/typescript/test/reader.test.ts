@@ -391,10 +391,10 @@ function runsOf(chain: Message[], base = 0, upTo = chain.length, lift?: Claim["l
 }
 
 /** Returns what restarts a reader, has it drain and acknowledge some runs, and gives the texts with their marks. */
-function restartingReader(t: TestContext) {
+function restartingReader(t: TestContext, beside: { restored?: string } = {}) {
   const store = memoryStore();
   return async (...runs: ReturnType<typeof runsOf>): Promise<string[]> => {
-    const inbox = inboxAt(t, (call) => (call.say({ runs }), call.caughtUp()), store, await store.load());
+    const inbox = inboxAt(t, (call) => (call.say({ runs, ...beside }), call.caughtUp()), store, await store.load());
     const bulk = bulkOver(store, await store.load());
     const [assembler, texts] = [new Assembler(zeros, bulk, inbox.bindings), [] as string[]];
     for await (const part of inbox.receive({ untilEmpty: true, signal: AbortSignal.timeout(25_000) })) {
@@ -468,6 +468,13 @@ test("mail of an earlier stream that returns is late", async (t) => {
   assert.deepEqual(await read(...runsOf(chainOf(1, rankAt(now), [], "4"))), ["4"]);
   const [lost, passing] = [chainOf(2, rankAt(now - 3_600_000), [], "12"), chainOf(3, rankAt(now - 1000), [], "c")];
   assert.deepEqual(await read(...runsOf(lost), ...runsOf(passing)), ["1 late", "2 late", "c"]);
+});
+
+test("mail that returns after a restore is late, however near its rank", async (t) => {
+  const rank = rankAt(Date.now() - 60_000);
+  const read = restartingReader(t, { restored: base64.encode(encode(time, Date.now() - 1000)) });
+  assert.deepEqual(await read(...runsOf(chainOf(1, rank + 5n, [], "2"))), ["2"]);
+  assert.deepEqual(await read(...runsOf(chainOf(2, rank, [], "1"))), ["1 late"]);
 });
 
 test("a reader goes on in the recorded chain", async (t) => {

@@ -219,6 +219,8 @@ type Refused struct {
 // Mail is a run of messages for each of some streams.
 type Mail struct {
 	Runs []Run
+	// Restored is as in CaughtUp. Mail that comes back after a restore may be served before that.
+	Restored time.Time
 }
 
 // Run is consecutive messages of one stream. The attestation passes
@@ -242,7 +244,7 @@ type CaughtUp struct {
 	Serving chain.Ref
 	// Withheld are the streams of which it holds further mail, but only as hearsay. The reader has caught up but for those.
 	Withheld []mail.Stream
-	// Restored is zero, or when the member learnt that its disk had been restored, as most of its section restarted.
+	// Restored is zero, or when the mailbox's section, or this member's disk, was found to have been restored.
 	// The member says so for RestoredFor.
 	Restored time.Time
 }

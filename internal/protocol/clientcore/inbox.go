@@ -289,17 +289,34 @@ func (in *inbox) remind(sc *scope, to *member, runs []call.Run, then func()) {
 		}
 	}
 	unchecked := slices.ContainsFunc(streams, func(s mail.Stream) bool { return in.signable(s) != in.cursors[s].done() })
-	if len(streams) == 0 || in.standing != placed || unchecked {
+	later := func() {
 		in.tellSoon(streams...)
 		then()
-		return
 	}
-	in.acknowledge(sc, to, append(in.sign(streams), in.signServed(runs)...), func(err error) {
-		if refusesDevice(err) {
-			in.tellSoon(streams...)
-		}
+	now := func() {
+		in.acknowledge(sc, to, append(in.sign(streams), in.signServed(runs)...), func(err error) {
+			if refusesDevice(err) {
+				in.tellSoon(streams...)
+			}
+			then()
+		})
+	}
+	switch {
+	case len(streams) == 0:
 		then()
-	})
+	case in.standing == placed && !unchecked:
+		now()
+	case !slices.ContainsFunc(runs, in.endsBeforeCursor):
+		later()
+	default: // Members would refuse the cursor's own position as a gap.
+		in.whenSignable(sc, streams, func(err error) {
+			if err != nil {
+				later()
+			} else {
+				now()
+			}
+		})
+	}
 }
 
 // acknowledge saves the cursors first. Otherwise a reader that was killed in between would be told that it had missed that mail.

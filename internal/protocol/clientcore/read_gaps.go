@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -70,7 +71,8 @@ func (r *reader) overtaken(letter *Signed) bool {
 		return false
 	}
 	const onItsWay = uint64(arrivalTime/time.Millisecond) * mail.RankStep
-	return mail.FromClock(rank) && top-rank > onItsWay || rank < mail.RankAt(r.m.trust.head().Refounded)
+	loss := timer.Later(r.m.trust.head().Refounded, r.restored)
+	return mail.FromClock(rank) && top-rank > onItsWay || rank < mail.RankAt(loss)
 }
 
 // ackRepeats acknowledges the letters of a stream and its siblings that were not yielded, once their twins are

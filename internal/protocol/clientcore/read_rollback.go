@@ -129,12 +129,16 @@ func (t *storeTally) conclude() {
 // signServed acknowledges the runs that end before their cursors. If that is all that is left of their streams, it would be served for ever.
 func (in *inbox) signServed(runs []call.Run) (acks []mail.Ack) {
 	for i := range runs {
-		a := &runs[i].Attestation
-		if a.Position.Number < in.cursors[a.Stream].acked.Number && !in.reader.differs(a.Stream, a.Position) {
+		if a := &runs[i].Attestation; in.endsBeforeCursor(runs[i]) {
 			acks = append(acks, in.identity.ack(in.m.network, in.identity.Device, a.Stream, a.Position))
 		}
 	}
 	return acks
+}
+
+func (in *inbox) endsBeforeCursor(run call.Run) bool {
+	a := &run.Attestation
+	return a.Position.Number < in.cursors[a.Stream].acked.Number && !in.reader.differs(a.Stream, a.Position)
 }
 
 // setLacking notes since when a quorum lacks a stream's acknowledged letter, or with the zero time that it does not.

@@ -326,8 +326,7 @@ func (mb *Mailbox) attend(r *reader) {
 	}
 	if !behind && !r.caughtUp {
 		r.caughtUp = true
-		restored := mb.Restores.Latest(r.listing.Recipient.Prefix(address.MaxLen))
-		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Restored: restored, Withheld: r.withheld}, false)
+		mb.Env.Reply(r.id, call.CaughtUp{Serving: r.serving, Restored: mb.restoredAt(r), Withheld: r.withheld}, false)
 	}
 	switch {
 	case len(r.due) > 0 && (!behind || r.salvage || mb.witnessing < maxWitnessing):
@@ -335,6 +334,11 @@ func (mb *Mailbox) attend(r *reader) {
 	case len(r.due) > 0 || !r.listing.Done():
 		mb.awaitTurn(r)
 	}
+}
+
+// restoredAt returns what a reader is told of a restore.
+func (mb *Mailbox) restoredAt(r *reader) time.Time {
+	return mb.Restores.Latest(r.listing.Recipient.Prefix(address.MaxLen))
 }
 
 // awaitTurn has a reader wait for its turn. In a section without a quorum the queue
@@ -476,7 +480,7 @@ func (mb *Mailbox) hand(r *reader, runs []call.Run, failed []stream.Slot) {
 		})
 	}
 	if len(runs) > 0 {
-		mb.Env.Reply(r.id, call.Mail{Runs: runs}, false)
+		mb.Env.Reply(r.id, call.Mail{Runs: runs, Restored: mb.restoredAt(r)}, false)
 	} else {
 		mb.rest(r)
 		mb.stir(r)

@@ -174,7 +174,7 @@ func DecodeDelivered(d *Decoder, attested *pb.Attested) call.Delivered {
 
 // EncodeMail returns a response with runs.
 func EncodeMail(e call.Mail) *pb.ReadResponse {
-	response := &pb.ReadResponse{}
+	response := &pb.ReadResponse{Restored: encodeMoment(e.Restored)}
 	for _, run := range e.Runs {
 		encoded := &pb.Run{
 			Messages: EncodeAll(run.Messages), Later: EncodeAll(run.Later), Ack: EncodeOptional(run.Ack), Blocked: run.Blocked,
@@ -189,15 +189,12 @@ func EncodeMail(e call.Mail) *pb.ReadResponse {
 
 // EncodeCaughtUp returns the response that says so.
 func EncodeCaughtUp(e call.CaughtUp) *pb.ReadResponse {
-	response := &pb.ReadResponse{CaughtUp: len(e.Withheld) == 0}
+	response := &pb.ReadResponse{CaughtUp: len(e.Withheld) == 0, Restored: encodeMoment(e.Restored)}
 	for i := range e.Withheld {
 		response.Withheld = append(response.Withheld, wire.Encode(&e.Withheld[i]))
 	}
 	if e.Serving != (chain.Ref{}) {
 		response.Serving = wire.Encode(&e.Serving)
-	}
-	if !e.Restored.IsZero() {
-		response.Restored = wire.Encode(&moment{e.Restored})
 	}
 	return response
 }
@@ -207,6 +204,14 @@ type moment struct{ time.Time }
 
 // Code implements the canonical encoding.
 func (m *moment) Code(c *wire.Coder) { c.Time(&m.Time) }
+
+// encodeMoment returns nil for the zero time.
+func encodeMoment(at time.Time) []byte {
+	if at.IsZero() {
+		return nil
+	}
+	return wire.Encode(&moment{at})
+}
 
 // EncodeHolders returns the first response to a salvage.
 func EncodeHolders(e call.Holders) *pb.ReadResponse {
@@ -239,7 +244,7 @@ func DecodeReadResponse(d *Decoder, response *pb.ReadResponse) call.Event {
 	if statement := response.GetStatement(); len(statement) > 0 && len(response.GetRuns()) == 0 {
 		return call.Stated{Statement: Decode[mail.Statement](d, statement)} // beside runs it could hide them
 	}
-	var e call.Mail
+	e := call.Mail{Restored: DecodeOrZero[moment](d, response.GetRestored()).Time}
 	for _, run := range response.GetRuns() {
 		if d.Err != nil {
 			break
