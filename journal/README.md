@@ -197,6 +197,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order. [The 
 - [A hot section's crew](hot-section.md)
 - [The choice of hops](long-paths.md)
 - [The climb to 500 machines](the-climb.md), with every run
+- [Where the network stops at its limits](stops-at-the-limits.md)
 - [Late mail on crowded machines](late-mail-on-crowded-machines.md)
 - [The stand-in on 25 machines](stand-in-25.md), and [where the time goes](where-the-time-goes.md)
 - [The stand-in on machines of one core, and on 100 of two](stand-in-one-core.md)

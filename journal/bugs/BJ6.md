@@ -17,6 +17,8 @@ Nor does it help to go on and abstain: five honest members of seven are a quorum
 **With lost disks, one dead member is enough.** An independent test on real processes stopped a section of 25 with one dead and eight empty disks, also under 626e01b6. A member that knows of its rollback helps to close the key only after it has heard all the others.
 The argument above does not cover that. The rule allows for a hostile third beside any number of rollbacks, where the assumptions bound both together by a minority. So it could perhaps spare four of 25. That needs a search of the models first, and has not been tried.
 
+`workloads/brink.json` reaches that state with no hostile node: five die, and five more return with old disks [before any eviction is due](../stops-at-the-limits.md#1-the-eviction-cannot-come-in-time).
+
 **Test.** `TestASectionOutlivesASilentThirdAndOneRestart` and `TestASectionOutlivesOneDeathAndAThirdOfItsDisks` are expected to fail.
 
 **Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.

@@ -13,6 +13,9 @@ State: open.
 | Bug | Why it has none |
 |---|---|
 | [LS3](LS3.md) | It has shown in one seed of a thousand, by about a second. A script with up to eight clients and a silent third took 18 s. |
+| [OV1](OV1.md) | It needs 300 real nodes on five quiet cores. The simulator has not been tried. |
+| [OV2](OV2.md) | Its stores take 36 GB. A smaller form has not been tried. |
+| [OV3](OV3.md) | It has shown only on hundreds of machines. |
 | [EV2](EV2.md) | Not tried. Its cause is unknown, and it showed only on an overloaded machine. |
 
 **Test.** `TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail` has an expected failure while that table has a row.

@@ -52,6 +52,9 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## Collapse under overload
 
+- [OV3](OV3.md): On 500 machines, one run collapsed before any fault and never recovered. It did not show that mail was safe.
+- [OV1](OV1.md): While there is a backlog, joins and leaves can take three quarters of the capacity, and a section can stay sealed for over a minute. Nothing is lost.
+- [OV2](OV2.md): With hundreds of megabytes of unread mail, a handover holds new mail back for half a minute. Nothing is lost.
 - [CO4](CO4.md): When many sections are hundreds of keys behind at once, and most anchors are down or as far behind, each needs about a second of CPU for every other section that it deals with. On full machines all mail is late until that is done, and the backlog then drains slowly. With 400 nodes on four cores the slowest receipt took 39 s if all were 400 links behind, and over three minutes with 1,000. No loss has been seen. (`TestFullMachines/StaleSections`)
 - [CR1](CR1.md): On nodes with no CPU to spare, the end of a partition can all but stop the mail for a minute on very small machines, and while many sections change keys at once it slows to a third. Nothing is lost. (`make heal`, `make flat`)
 - [CA1](CA1.md): On machines that are 80% busy, the backlog of a partition drains at a small part of their spare capacity, so receipts can come a minute after the healing. (`TestAPartitionsBacklogDrainsLikeABurst`)
