@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/sent"
 	"github.com/lanternet/lanternet/mail"
@@ -211,10 +212,14 @@ type keeping struct {
 	saving, stamping *time.Timer
 	stampAt          time.Time
 	stamped          chan struct{} // is closed once the latest stamping has ended; nil before the first
+	moved            chan struct{} // has an element if that has come further
 }
 
 func newKeeping(c *Client) *keeping {
-	return &keeping{stamper: stamper{c: c, unstamped: make(chan struct{}, 1), lapsed: make(chan struct{}, 1)}}
+	return &keeping{
+		stamper: stamper{c: c, unstamped: make(chan struct{}, 1), lapsed: make(chan struct{}, 1)},
+		moved:   make(chan struct{}, 1),
+	}
 }
 
 func (k *keeping) saveSoon() {
@@ -242,7 +247,7 @@ func (k *keeping) stampFor(verified time.Time) {
 		defer close(stamped)
 		ctx, cancel := context.WithTimeout(k.c.ctx, batchTime)
 		defer cancel()
-		if err := k.stampAll(ctx); err != nil {
+		if err := k.stampAll(patience.WithListener(ctx, func() { wake(k.moved) })); err != nil {
 			k.c.config.Log.Info("some receipts have no stamp yet", "reason", err)
 		}
 		var due []*sent.Record
@@ -272,10 +277,19 @@ func (rs *Records) AwaitStamps(ctx context.Context) error {
 		stamped = k.stamped
 	}
 	rs.c.driver.mu.Unlock()
-	if stamped == nil {
-		return nil
+	for stamped != nil {
+		select {
+		case <-stamped:
+			return nil
+		case <-rs.keeping.moved:
+			patience.Renew(ctx, 0)
+		case <-ctx.Done():
+			return rs.c.ended(ctx)
+		case <-rs.c.ctx.Done():
+			return rs.c.ended(ctx)
+		}
 	}
-	return rs.c.await(ctx, stamped)
+	return nil
 }
 
 // Stamp has all receipts stamped now that lack a stamp, or renewed if it is too late for that.

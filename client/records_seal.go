@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -38,34 +37,24 @@ func endedTerms(n *chain.Network) (count uint64) {
 	return count
 }
 
-// renew has lapsed receipts renewed. It leaves those whose stamps have ended, unless the members deny them a seal.
-func (s *stamper) renew(ctx context.Context, n *chain.Network, lapsed []*keptReceipt) (sealing, renewing error) {
-	var due, ended []*Dossier
+// seal asks for the seals of lapsed receipts whose stamps have ended. It returns those that only a renewal can help.
+func (s *stamper) seal(ctx context.Context, n *chain.Network, lapsed []*keptReceipt) (due []*keptReceipt, err error) {
+	var ended []*keptReceipt
 	for _, kept := range lapsed {
 		if d := kept.dossier; stampHasEnded(n, d) && !d.NeedsStamp(n) {
-			ended, kept.former = append(ended, d), d.File()
+			ended, kept.former = append(ended, kept), d.File()
 		} else {
-			due = append(due, d)
+			due = append(due, kept)
 		}
 	}
-	sealing = s.c.Stamp(ctx, ended...)
+	err = s.c.Stamp(ctx, dossiersOf(ended, anyDossier)...)
 	n = s.network()
-	for _, d := range ended {
-		if sealing == nil && stampHasEnded(n, d) {
-			due = append(due, d)
+	for _, kept := range ended {
+		if err == nil && stampHasEnded(n, kept.dossier) {
+			due = append(due, kept)
 		}
 	}
-	if renewing = s.c.Renew(ctx, due...); !errors.Is(renewing, ErrTooLate) {
-		return sealing, renewing
-	}
-	left := slices.DeleteFunc(slices.Clone(lapsed), func(kept *keptReceipt) bool {
-		return !slices.Contains(due, kept.dossier) || !hasExpired(n, kept.dossier)
-	})
-	renewing, n = errors.Join(renewing, s.renewFromAfar(ctx, left)), s.network()
-	if !slices.ContainsFunc(due, func(d *Dossier) bool { return !isWhole(n, d) }) {
-		return sealing, nil
-	}
-	return sealing, renewing
+	return due, err
 }
 
 // renewFromAfar renews receipts whose messages their section no longer recounts, by the hashes of later records.

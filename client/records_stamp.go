@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
@@ -52,6 +51,7 @@ type keptReceipt struct {
 	dossier *Dossier
 	former  []byte     // its file before a renewal, if a seal could have saved that
 	next    sent.Queue // in which it is to wait, if it is not whole and may yet become so
+	failure error      // of its renewal, or of the stamp for that
 }
 
 func receiptIn(l *sent.Ledger, r *sent.Record) keptReceipt {
@@ -163,7 +163,7 @@ func (s *stamper) stampAll(ctx context.Context) error {
 	for {
 		count, err := s.stampBatch(ctx)
 		if err == nil && count == 0 {
-			count, err = s.renewBatch(ctx)
+			count, err = s.renewBatch(ctx, briefTry)
 		}
 		if err != nil || count == 0 || ctx.Err() != nil {
 			return err
@@ -214,6 +214,8 @@ func dossiersOf(receipts []*keptReceipt, which func(*Dossier) bool) (dossiers []
 	return dossiers
 }
 
+func anyDossier(*Dossier) bool { return true }
+
 // isWhole reports whether a receipt has all that may be out of reach later: its stamp, and its founders' proofs.
 func isWhole(n *chain.Network, d *Dossier) bool {
 	if d.NeedsStamp(n) || stampHasEnded(n, d) {
@@ -241,7 +243,7 @@ func (s *stamper) complete(ctx context.Context, kept keptReceipt) (*Dossier, err
 	err := s.c.Complete(ctx, d)
 	n := s.network()
 	if hasLapsed(n, d) {
-		if failure := errors.Join(s.renew(ctx, n, []*keptReceipt{&kept})); !errors.Is(failure, ErrTooLate) {
+		if failure := s.renewOne(ctx, n, &kept); !errors.Is(failure, ErrTooLate) {
 			err = failure
 		}
 	}
@@ -255,47 +257,4 @@ func (s *stamper) complete(ctx context.Context, kept keptReceipt) (*Dossier, err
 		kept.next = sent.ToStamp
 	}
 	return d, s.keep(n, []keptReceipt{kept})
-}
-
-// keepRenewing serves the queue of lapsed receipts until ctx ends.
-func (s *stamper) keepRenewing(ctx context.Context) {
-	for ctx.Err() == nil && s.c.ctx.Err() == nil {
-		switch count, err := s.renewBatch(ctx); {
-		case ctx.Err() != nil, s.c.ctx.Err() != nil:
-		case err != nil:
-			s.c.config.Log.Warn("some receipts have no stamp, and could not be renewed", "reason", err)
-			pause(ctx, stampEvery)
-		case count == 0:
-			select {
-			case <-s.lapsed:
-			case <-ctx.Done():
-			}
-		}
-	}
-}
-
-// renewBatch returns how many receipts it has dealt with.
-func (s *stamper) renewBatch(ctx context.Context) (count int, err error) {
-	n := s.network()
-	receipts, err := s.queued(sent.ToRenew)
-	if err != nil || len(receipts) == 0 {
-		return 0, err
-	}
-	lacking := notWhole(n, receipts)
-	ctx, cancel := context.WithTimeout(ctx, batchTime)
-	defer cancel()
-	stamping := s.c.Stamp(ctx, dossiersOf(lacking, func(d *Dossier) bool {
-		return !hasExpired(n, d) || !d.NeedsStamp(n) // Founders can be asked at any time.
-	})...)
-	lapsed := slices.DeleteFunc(slices.Clone(lacking), func(kept *keptReceipt) bool { return !hasLapsed(n, kept.dossier) })
-	sealing, renewing := s.renew(ctx, n, lapsed)
-	unanswered := ctx.Err() != nil || sealing != nil || errors.Is(renewing, context.DeadlineExceeded)
-	err = errors.Join(stamping, sealing, renewing)
-	for _, kept := range lacking {
-		hopeless := !unanswered && slices.Contains(lapsed, kept)
-		if err != nil && !hopeless && !isWhole(n, kept.dossier) {
-			kept.next = sent.ToRenew
-		}
-	}
-	return len(receipts), errors.Join(err, s.keep(n, receipts))
 }

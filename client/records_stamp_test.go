@@ -75,7 +75,7 @@ func TestAReceiptStaysQueuedUntilItsFoundersHaveAnswered(t *testing.T) {
 	}
 	c.queueReceipts(t, d, "a")
 	_, _ = c.Records.keeping.stampBatch(over(t))
-	_, _ = c.Records.keeping.renewBatch(over(t))
+	_, _ = c.Records.keeping.renewBatch(over(t), fullTry)
 	if c.countQueued(t, sent.ToStamp)+c.countQueued(t, sent.ToRenew) != 1 {
 		t.Error("the client will not ask again")
 	}
@@ -99,7 +99,7 @@ func TestRenewalsHoldUpNoOtherReceipt(t *testing.T) {
 			t.Fatalf("a batch has dealt with %d receipts, want %d: %v", count, want, err)
 		}
 	}
-	_, _ = stamper.renewBatch(over(t))
+	_, _ = stamper.renewBatch(over(t), fullTry)
 	if waiting := c.countQueued(t, sent.ToRenew); waiting != len(keys) {
 		t.Errorf("%d receipts wait for their renewal, want %d", waiting, len(keys))
 	}

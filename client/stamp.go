@@ -62,22 +62,25 @@ func (c *Client) Stamp(ctx context.Context, dossiers ...*Dossier) error {
 // A section signs only for a stream's last message, and keeps the hashes of the 256 before. For an older
 // message, or a stream that is forgotten, the error is ErrTooLate. Renew does what it can for the rest.
 func (c *Client) Renew(ctx context.Context, dossiers ...*Dossier) error {
+	renewed, err := renewUnstamped(ctx, c, dossiers)
+	return errors.Join(err, c.Stamp(ctx, renewed...))
+}
+
+func renewUnstamped(ctx context.Context, c *Client, dossiers []*Dossier) (renewed []*Dossier, err error) {
 	others := func(d *Dossier) bool {
 		return d.Receipt == nil || Identity(d.Receipt.Attestation.Stream.From()) != c.Identity()
 	}
 	if slices.ContainsFunc(dossiers, others) {
-		return errors.New("only the sender of a message can renew its receipt")
+		return nil, errors.New("only the sender of a message can renew its receipt")
 	}
 	t, batch := c.newTask(), newBatch(dossiers)
-	err := t.run(ctx, clientcore.Renew{Task: &t.Task, Identity: &c.identity, Batch: batch})
-	var renewed []*Dossier
+	err = t.run(ctx, clientcore.Renew{Task: &t.Task, Identity: &c.identity, Batch: batch})
 	for i, d := range dossiers {
 		if batch.Dossiers[i].Receipt != d.Receipt {
 			renewed = append(renewed, d)
 		}
 	}
-	err = takeBatch(dossiers, batch, err)
-	return errors.Join(err, c.Stamp(ctx, renewed...))
+	return renewed, takeBatch(dossiers, batch, err)
 }
 
 func newBatch(dossiers []*Dossier) *clientcore.Batch {

@@ -30,8 +30,16 @@ func WithTimeout(ctx context.Context, limit time.Duration) (context.Context, con
 	}
 }
 
+// WithListener returns a context whose every Renew calls a function, and does nothing else.
+func WithListener(ctx context.Context, renewed func()) context.Context {
+	return context.WithValue(ctx, key{}, renewed)
+}
+
 // Renew starts a context's timeout again, if it has one, after the time that the next step is allowed.
 func Renew(ctx context.Context, allowed time.Duration) {
+	if renewed, ok := ctx.Value(key{}).(func()); ok {
+		renewed()
+	}
 	t, ok := ctx.Value(key{}).(*timeout)
 	if !ok || ctx.Err() != nil {
 		return

@@ -52,6 +52,7 @@ func (b *Batch) eachGroup(m *Machine, t *Task, groups []group, serve func(*Task,
 		m.steps.within(t, groupTime, func(sub *Task, done func(error)) { serve(sub, g, done) }, func(err error) {
 			if err == nil {
 				served = append(served, g...)
+				m.report(Progressed{t.root(), 0})
 			} else if !slices.Contains(b.Failures, err) {
 				b.Failures = append(b.Failures, err)
 			}
