@@ -49,6 +49,11 @@ func (h *home) openSent(ctx context.Context, name string, config client.Config) 
 			return nil, err
 		}
 	}
+	if exists(filepath.Join(config.Dir, oldMailings)) {
+		if err := h.importMailings(ctx, name, config); err != nil {
+			return nil, err
+		}
+	}
 	return h.openConfig(ctx, name, sendUse, config)
 }
 

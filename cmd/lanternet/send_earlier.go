@@ -5,9 +5,12 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -39,29 +42,61 @@ func delivered(ctx context.Context, m *client.Sending) error {
 	return err
 }
 
-// awaitEarlier waits until the messages of earlier runs have reached a stage, or none has moved for the timeout.
-// It returns why each that is left has not.
+// awaitEarlier is awaitAll for the messages of earlier runs. It returns why each that is left has not reached the stage.
 func (s *sendRun) awaitEarlier(ctx context.Context, stage func(context.Context, *client.Sending) error) (left []stuck) {
-	moved := time.Now()
-	for waiting := s.before; len(waiting) > 0; {
-		m := waiting[0]
-		before, _ := m.Progress()
-		wait, cancel := context.WithDeadline(ctx, moved.Add(s.timeout))
-		err := stage(wait, m)
-		cancel()
-		after, _ := m.Progress()
-		if err == nil || after > before {
-			moved = time.Now()
-		}
-		if after > before && errors.Is(err, context.DeadlineExceeded) {
-			continue
-		}
+	for i, err := range s.awaitAll(ctx, s.before, stage) {
 		if err != nil && !errors.Is(err, mail.ErrConflict) { // ended has told of a conflict
-			left = append(left, stuck{m, err})
+			left = append(left, stuck{s.before[i], err})
 		}
-		waiting = waiting[1:]
 	}
 	return left
+}
+
+// awaitAll waits until some messages have reached a stage, or none has moved for the timeout, and returns each one's
+// error. Recipients are awaited side by side, so any number that are stuck cost one timeout.
+func (s *sendRun) awaitAll(
+	ctx context.Context, all []*client.Sending, stage func(context.Context, *client.Sending) error,
+) []error {
+	ctx, cancel := patience.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	go watchFiles(ctx, slices.Clone(all), min(max(s.timeout/4, time.Millisecond), time.Second))
+	errs, byRecipient := make([]error, len(all)), map[address.Address][]int{}
+	for i, m := range all {
+		byRecipient[m.Message.Stream.Recipient] = append(byRecipient[m.Message.Stream.Recipient], i)
+	}
+	var waits sync.WaitGroup
+	for _, own := range byRecipient {
+		waits.Go(func() {
+			for _, i := range own {
+				if errs[i] = stage(ctx, all[i]); errs[i] == nil {
+					patience.Renew(ctx, 0)
+				}
+			}
+		})
+	}
+	waits.Wait()
+	return errs
+}
+
+// watchFiles puts a context's timeout off whenever more parts have been delivered, until it ends.
+func watchFiles(ctx context.Context, all []*client.Sending, every time.Duration) {
+	look := time.NewTicker(every)
+	defer look.Stop()
+	for before := int64(0); ctx.Err() == nil; {
+		var total int64
+		for _, m := range all {
+			delivered, _ := m.Progress()
+			total += delivered
+		}
+		if total > before {
+			before = total
+			patience.Renew(ctx, 0)
+		}
+		select {
+		case <-look.C:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // goOn takes the messages of earlier runs through their stages. One that is stuck holds up only its own recipient's.

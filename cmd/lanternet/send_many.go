@@ -1,12 +1,13 @@
 package main
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/steadyfile"
 	"github.com/lanternet/lanternet/mail"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // maxRecipients bounds one mailing.
@@ -123,41 +125,49 @@ func checkText(s *sendRun, cmd *cobra.Command, args []string) error {
 	return refuseFileNames("--to ...", args)
 }
 
-// newMailing checks the command, and returns the mailing that it asks for, with the content.
-func newMailing(s *sendRun, cmd *cobra.Command, args []string) (m *mailing, payload []byte, err error) {
-	m = new(mailing)
-	if m.To, err = s.many.recipients(s.home, cmd); err != nil {
-		return nil, nil, err
+// manyOrder is what a `send --to` asks for.
+type manyOrder struct {
+	to       []client.Identity
+	receipts []string // the absolute path of each recipient's receipt file, if those were asked for
+	envelope mail.Envelope
+	content  []byte
+}
+
+// newManyOrder checks the command, and reads any content but a file's.
+func newManyOrder(s *sendRun, cmd *cobra.Command, args []string) (o *manyOrder, err error) {
+	o = new(manyOrder)
+	if o.to, err = s.many.recipients(s.home, cmd); err != nil {
+		return nil, err
 	}
 	if err := checkText(s, cmd, args); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if cmd.Flags().Changed("receipts") && s.many.receipts == "" {
-		return nil, nil, fail(exitUsage, errors.New("--receipts is empty"), "give it a directory, or leave it out")
+		return nil, fail(exitUsage, errors.New("--receipts is empty"), "give it a directory, or leave it out")
 	}
-	if m.Receipts, err = s.many.receiptFiles(s.nameBook(), m.To); err != nil {
-		return nil, nil, err
+	if o.receipts, err = s.many.receiptFiles(s.names(), o.to); err != nil {
+		return nil, err
 	}
 	if err := s.prepare(cmd); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if payload, err = s.payload(args); err != nil {
-		return nil, nil, err
+	if o.content, err = s.payload(args); err != nil {
+		return nil, err
 	}
-	if len(payload) == 0 && len(args) == 0 && s.file == nil { // as when the list has come from there
-		return nil, nil, fail(exitUsage, errors.New("there is no text, and standard input is empty"),
+	if len(o.content) == 0 && len(args) == 0 && s.file == nil { // as when the list has come from there
+		return nil, fail(exitUsage, errors.New("there is no text, and standard input is empty"),
 			"to send an empty message, give '' as the text")
 	}
-	m.Envelope = s.envelopeNow(payload)
-	if m.Envelope.Sent.IsZero() && len(payload) > client.MaxPlaintext {
-		return nil, nil, refusal(mail.ErrTooLarge)
+	o.envelope = s.envelopeNow(o.content)
+	if o.envelope.Sent.IsZero() && len(o.content) > client.MaxPlaintext {
+		return nil, refusal(mail.ErrTooLarge)
 	}
-	return m, payload, nil
+	return o, nil
 }
 
 // sendToMany is the command with --to.
 func sendToMany(s *sendRun, cmd *cobra.Command, args []string) error {
-	m, payload, err := newMailing(s, cmd, args)
+	o, err := newManyOrder(s, cmd, args)
 	defer s.file.Close()
 	if err != nil {
 		return err
@@ -168,13 +178,24 @@ func sendToMany(s *sendRun, cmd *cobra.Command, args []string) error {
 	defer stop()
 	defer s.outlastStderr(ctx)()
 	signal.Ignore(syscall.SIGPIPE) // which would end the process before it had said what is saved
+	o.content, err = io.ReadAll(io.LimitReader(steadyfile.Reader(s.content(ctx, o.content)), mail.MaxFile+1))
+	if err != nil {
+		return refusal(fmt.Errorf("the message was neither saved nor sent: %w", err))
+	}
 	c, err := s.ready(ctx)
 	if err != nil {
 		return err
 	}
-	m.Place = c.Records.NewPlace()
-	if err = saveMailing(s, m, steadyfile.Reader(s.content(ctx, payload))); err == nil {
-		err = runMailing(ctx, s, c, m)
+	id := rand.Text()
+	saved, err := o.save(s, c, id)
+	if err != nil {
+		return s.finish(c, refusal(err))
+	}
+	m, err := mailingNamed(c, id)
+	if err == nil {
+		err = runRounds(ctx, s, freshRound(s, c, m, saved))
+	} else {
+		err = fail(exitSaved, err, "%s", s.resumeHint())
 	}
 	if err != nil {
 		return errors.Join(err, c.Close())
@@ -183,71 +204,71 @@ func sendToMany(s *sendRun, cmd *cobra.Command, args []string) error {
 	return s.finish(c, nil)
 }
 
-// saveMailing puts a mailing on disk. It refuses a command that is run again after a kill, which has told nobody
-// whether the message was saved.
-func saveMailing(s *sendRun, m *mailing, content io.Reader) error {
-	all := mailingsIn(s.stateDir)
-	unfinished, err := all.load()
+// save saves the messages. It refuses a command that is run again after a kill, which has told nobody whether they were.
+func (o *manyOrder) save(s *sendRun, c *client.Client, id string) ([]client.Addressee, error) {
+	unfinished, err := loadMailings(c)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	committed := false
-	defer func() {
-		if !committed {
-			_ = m.remove() // or the next load does
-		}
-	}()
-	if err := all.draft(m, content); err != nil {
-		return refusal(fmt.Errorf("the message was neither saved nor sent: %w", err))
-	}
-	if slices.ContainsFunc(unfinished, func(old *mailing) bool { return !old.Told && m.isLike(old, s.independent) }) {
-		return fail(exitSaved, errors.New("a run that was killed has saved this very message, for the same recipients"),
+	envelope, earlier := o.envelope, slices.Concat(unfinished...)
+	envelope.Group = s.envelope.Group // and not one of --independent
+	command := commandMark(o.to, envelope, sha256.Sum256(o.content))
+	if slices.ContainsFunc(earlier, func(r mailingRecord) bool { return r.key.command == command }) {
+		return nil, fail(exitSaved, errors.New("a run that was killed has saved this very message, for the same recipients"),
 			"%s", s.resumeHint())
 	}
-	for _, file := range m.Receipts {
-		if _, err := os.Lstat(file); err == nil {
+	if err := o.claimReceipts(c, earlier); err != nil {
+		return nil, err
+	}
+	all := addressees(id, command, o.to, o.receipts)
+	return all, c.Records.SendAll(quorum.Hash{}, all, o.envelope, bytes.NewReader(o.content))
+}
+
+// claimReceipts makes way for the receipt files. An earlier message that still owes one of them gets a suffix.
+func (o *manyOrder) claimReceipts(c *client.Client, earlier mailing) error {
+	if len(o.receipts) == 0 {
+		return nil
+	}
+	claimed := map[string]bool{}
+	for _, file := range o.receipts {
+		if claimed[file] = true; exists(file) {
 			return fail(exitUsage, fmt.Errorf("%s is in the way of a new receipt, so nothing is sent", file),
 				"if it is from this very message, that is done; otherwise give --receipts another directory")
 		}
 	}
-	if len(m.Receipts) > 0 {
-		if err := rawio.MakeDir(filepath.Dir(m.Receipts[0]), 0o755); err != nil {
-			return fail(exitUsage, err, "give --receipts another directory")
+	if err := rawio.MakeDir(filepath.Dir(o.receipts[0]), 0o755); err != nil {
+		return fail(exitUsage, err, "give --receipts another directory")
+	}
+	return earlier.rekey(c, func(r mailingRecord) string {
+		if claimed[r.key.file] {
+			r.key.file = asideName(r.key.file, r.Serial)
 		}
-	}
-	if err := m.commit(); err != nil {
-		return fmt.Errorf("the message was neither saved nor sent: %w", err)
-	}
-	committed = true
-	return nil
+		return r.key.String()
+	})
 }
 
 // resumeMailings goes on with the unfinished mailings, and takes their messages out of those from before.
-func resumeMailings(ctx context.Context, s *sendRun, c *client.Client) (failed error) {
-	if s.raw { // as for a trace, whose client would not encrypt them
+func resumeMailings(ctx context.Context, s *sendRun, c *client.Client) error {
+	if s.tracing { // which tells of each message
 		return nil
 	}
-	unfinished, err := mailingsIn(s.stateDir).load()
-	for _, m := range unfinished {
-		failed = errors.Join(failed, runMailing(ctx, s, c, m))
-	}
+	unfinished, err := loadMailings(c)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(failed, releaseRecords(c, unfinished))
+	return runRounds(ctx, s, resumedRounds(s, c, unfinished)...)
 }
 
-// warnOfMailings is for a run that ends well. It holds the sender's state.
-func warnOfMailings(s *sendRun) {
-	if s.resume && !s.raw { // which has told of each
+// warnOfMailings is for a run that ends well. It lets go of those that need nothing more.
+func warnOfMailings(s *sendRun, c *client.Client) {
+	if s.resume && !s.tracing { // which has told of each
 		return
 	}
-	unfinished, err := mailingsIn(s.stateDir).load()
-	if err != nil {
-		s.progress("warning: %v", err)
-	}
-	for _, m := range unfinished {
-		s.progress("warning: an earlier message to %s is unfinished; do not send it again; `%s` goes on with it",
-			count(len(m.To), "recipient"), s.resumeCommand(""))
+	all, _ := loadMailings(c) // this run's own work is done, so it does not fail here
+	for _, m := range all {
+		if !m.isSettled() || m.release(c) != nil {
+			s.progress("warning: an earlier message to %s is unfinished; do not send it again; `%s` goes on with it",
+				count(len(m), "recipient"), s.resumeCommand(""))
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/lanternet/lanternet/address"
@@ -53,9 +54,20 @@ func (s *sendRun) learnRecipients(c *client.Client) {
 	}
 }
 
+// sharedBook is a nameBook that is read once.
+type sharedBook struct {
+	once  sync.Once
+	names nameBook
+}
+
+func (s *sendRun) names() nameBook {
+	s.book.once.Do(func() { s.book.names = s.nameBook() })
+	return s.book.names
+}
+
 // recipientName returns what the user knows a recipient as: a name here, or else an identity, or else an address.
 func (s *sendRun) recipientName(to address.Address) string {
-	if name := s.nameBook()[to]; name != "" {
+	if name := s.names()[to]; name != "" {
 		return name
 	}
 	if id, ok := s.known.Load(to); ok {

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,14 +19,8 @@ import (
 	"github.com/lanternet/lanternet/mail"
 )
 
-const (
-	// maxSending is how many recipients are served at once. It is the client's window of streams.
-	maxSending = 512
-	// maxCopies bounds the bytes of a file's copies, of which the client keeps one for each recipient that it serves.
-	maxCopies = 128 << 20
-	// maxExports is how many receipt files are written at once.
-	maxExports = 16
-)
+// maxExports is how many receipt files are written at once.
+const maxExports = 16
 
 // copyResult is what became of one recipient's message.
 type copyResult struct {
@@ -39,6 +31,9 @@ type copyResult struct {
 	Hash    string `json:"hash,omitempty"`
 	Receipt string `json:"receipt,omitempty"`
 	Error   string `json:"error,omitempty"`
+
+	record  mailingRecord   // as it was when the round began; zero if nothing could be saved for the recipient
+	sending *client.Sending // nil if it had ended before this run
 }
 
 // The stages besides the states of a record.
@@ -53,38 +48,126 @@ func (r *copyResult) isOpen() bool {
 
 // round is one run's work on a mailing.
 type round struct {
-	*mailing
 	s       *sendRun
 	c       *client.Client
-	content *os.File
+	mailing mailing
 	results []copyResult
-	// moved is when any message last started or made progress, in Unix nanoseconds. Waits end a timeout after that.
-	moved atomic.Int64
-	done  atomic.Int64 // recipients
 }
 
-// runMailing takes a mailing as far as it can, and prints each recipient's result.
-func runMailing(ctx context.Context, s *sendRun, c *client.Client, m *mailing) (err error) {
-	r := &round{mailing: m, s: s, c: c, results: make([]copyResult, len(m.To))}
-	if r.content, err = m.open(); err != nil {
-		return err
+func newCopyResult(s *sendRun, to client.Identity, record mailingRecord, sending *client.Sending) copyResult {
+	result := copyResult{To: to, Name: s.names()[to.Address()], Stage: stageSaved, record: record, sending: sending}
+	if record.State != client.StatePending && sending == nil {
+		result.Stage, result.Error = string(record.State), record.Reason
 	}
-	book := s.nameBook()
-	for i, to := range m.To {
-		r.results[i] = copyResult{To: to, Name: book[to.Address()], Stage: stageSaved}
+	if record.State == client.StateDelivered {
+		result.Hash = record.ID.String()
 	}
-	err = errors.Join(r.send(ctx), r.content.Close())
-	if err == nil && len(m.Receipts) > 0 {
-		err = r.export(ctx)
+	return result
+}
+
+// freshRound is for a mailing that this run has saved.
+func freshRound(s *sendRun, c *client.Client, m mailing, saved []client.Addressee) *round {
+	r, records := &round{s: s, c: c, mailing: m}, map[client.Identity]mailingRecord{}
+	for _, record := range m {
+		records[record.To] = record
 	}
+	for _, a := range saved {
+		result := newCopyResult(s, a.To, records[a.To], a.Sending)
+		if a.Err != nil {
+			result.Stage, result.Error = string(client.StateRefused), a.Err.Error()
+		}
+		r.results = append(r.results, result)
+	}
+	return r
+}
+
+// resumedRounds takes the mailings' messages out of those from before.
+func resumedRounds(s *sendRun, c *client.Client, all []mailing) (rounds []*round) {
+	nameOf := func(m *client.Sending) sent.Letter {
+		return sent.Letter{To: m.Message.Stream.Recipient, Number: m.Number}
+	}
+	others := map[sent.Letter]*client.Sending{}
+	for _, m := range s.before {
+		others[nameOf(m)] = m
+	}
+	for _, m := range all {
+		r := &round{s: s, c: c, mailing: m}
+		for _, record := range m {
+			var sending *client.Sending
+			// A file that is given up gives its numbers back, so a later message may have that of its record.
+			if record.State == client.StatePending || record.State == client.StateDelivered {
+				name := sent.Letter{To: record.Address, Number: record.Number}
+				sending = others[name]
+				delete(others, name)
+			}
+			r.results = append(r.results, newCopyResult(s, record.To, record, sending))
+		}
+		rounds = append(rounds, r)
+	}
+	s.before = slices.DeleteFunc(s.before, func(m *client.Sending) bool { return others[nameOf(m)] == nil })
+	return rounds
+}
+
+// runRounds waits for some mailings side by side, and then reports each.
+func runRounds(ctx context.Context, s *sendRun, rounds ...*round) (failed error) {
+	var sendings []*client.Sending
+	results := map[*client.Sending]*copyResult{}
+	for _, r := range rounds {
+		for i := range r.results {
+			if m := r.results[i].sending; m != nil {
+				sendings, results[m] = append(sendings, m), &r.results[i]
+			}
+		}
+	}
+	var done atomic.Int64
+	stop := nowAndThen(func(waited time.Duration) {
+		s.progress("%d of %s are done (%s)", done.Load(), count(len(sendings), "recipient"), span(waited))
+	})
+	s.awaitAll(ctx, sendings, func(ctx context.Context, m *client.Sending) error {
+		defer done.Add(1)
+		return results[m].follow(ctx)
+	})
+	stop()
+	for _, r := range rounds {
+		failed = errors.Join(failed, r.report(ctx))
+	}
+	return failed
+}
+
+// follow takes a message through its stages. A full mailbox ends the wait at once, and an overload does not.
+func (r *copyResult) follow(ctx context.Context) error {
+	err := accepted(ctx, r.sending)
 	if err == nil {
-		err = unlessStuck(ctx, r.print)
+		r.Stage = stageAccepted
+		patience.Renew(ctx, 0)
 	}
+	var delivery client.Delivery
+	if err == nil || errors.Is(err, mail.ErrOverloaded) {
+		delivery, err = r.sending.Delivered(ctx)
+	}
+	switch {
+	case err == nil:
+		r.Stage, r.Hash = string(client.StateDelivered), delivery.ID().String()
+		return nil
+	case errors.Is(err, mail.ErrConflict), errors.Is(err, mail.ErrRemoved):
+		r.Stage = string(client.StateUnknown)
+	case errors.Is(err, mail.ErrSignature), errors.Is(err, mail.ErrTooLarge):
+		r.Stage = string(client.StateRefused)
+	}
+	r.Error = err.Error()
+	return err
+}
+
+// report writes the receipt files, and prints each recipient's result.
+func (r *round) report(ctx context.Context) error {
+	r.export(ctx)
+	err := unlessStuck(ctx, r.print)
 	if err == nil {
 		err = r.end()
 	}
 	if err != nil {
-		return fail(exitSaved, fmt.Errorf("the message to %s is saved: %w", count(len(m.To), "recipient"), err), "%s", r.hint())
+		err = fmt.Errorf("the message to %s is saved: %w", count(len(r.results), "recipient"), err)
+		return fail(exitSaved, err, "%s", r.hint())
 	}
 	return r.verdict()
 }
@@ -93,158 +176,30 @@ func (r *round) hint() string {
 	return fmt.Sprintf("do not send it again; `%s` goes on with it", r.s.resumeCommand(""))
 }
 
-// end deletes the mailing if nothing is left to do. It saves the outcomes first.
+// end notes what the user has been given, and lets go of the records if nothing is left to do.
 func (r *round) end() error {
-	if err := r.c.Records.Sync(); err != nil {
-		return err
+	if !slices.ContainsFunc(r.results, func(result copyResult) bool { return result.isOpen() }) {
+		return r.mailing.release(r.c)
 	}
-	if slices.ContainsFunc(r.results, func(result copyResult) bool { return result.isOpen() }) {
-		r.Told = true
-		return r.commit()
+	written := map[client.Identity]bool{}
+	for _, result := range r.results {
+		written[result.To] = result.Receipt != ""
 	}
-	if err := r.remove(); err != nil {
-		return err
-	}
-	if unfinished, err := mailingsIn(r.s.stateDir).load(); err == nil {
-		_ = releaseRecords(r.c, unfinished) // or the next resume does
-	}
-	return nil
-}
-
-// records returns the mailing's, by recipient.
-func (r *round) records() (map[client.Identity]client.Record, error) {
-	all, err := r.c.Records.Keyed()
-	records := map[client.Identity]client.Record{}
-	for _, record := range all {
-		if strings.HasPrefix(record.Key, r.keyPrefix()) {
-			records[record.To] = record
+	return r.mailing.rekey(r.c, func(record mailingRecord) string {
+		if record.key.command = ""; written[record.To] {
+			record.key.file = ""
 		}
-	}
-	return records, err
-}
-
-func (r *round) send(ctx context.Context) error {
-	records, err := r.records()
-	if err != nil {
-		return err
-	}
-	earlier := r.adopt(records)
-	defer nowAndThen(func(waited time.Duration) {
-		r.s.progress("%d of %s are done (%s)", r.done.Load(), count(len(r.To), "recipient"), span(waited))
-	})()
-	var restored sync.WaitGroup
-	var fresh errgroup.Group
-	fresh.SetLimit(int(min(max(maxCopies/(r.Size+1), 2), maxSending)))
-	r.touch()
-	for i, to := range r.To {
-		result := &r.results[i]
-		switch record, saved := records[to]; {
-		case earlier[to] != nil:
-			restored.Go(func() { r.follow(ctx, earlier[to], result) })
-		case saved:
-			r.done.Add(1)
-			result.Stage, result.Error = string(record.State), record.Reason
-			if record.State == client.StateDelivered {
-				result.Hash = record.ID.String()
-			}
-		default:
-			fresh.Go(func() error { r.start(ctx, result); return nil })
-		}
-	}
-	restored.Wait()
-	return fresh.Wait()
-}
-
-// adopt takes the mailing's pending messages out of those from before.
-func (r *round) adopt(records map[client.Identity]client.Record) map[client.Identity]*client.Sending {
-	own, sendings := map[sent.Letter]client.Identity{}, map[client.Identity]*client.Sending{}
-	for to, record := range records {
-		own[sent.Letter{To: record.Address, Number: record.Number}] = to
-	}
-	r.s.before = slices.DeleteFunc(r.s.before, func(m *client.Sending) bool {
-		to, isOwn := own[sent.Letter{To: m.Message.Stream.Recipient, Number: m.Number}]
-		if isOwn {
-			sendings[to] = m
-		}
-		return isOwn
+		return record.key.String()
 	})
-	return sendings
 }
 
-func (r *round) touch() { r.moved.Store(time.Now().UnixNano()) }
-
-// patiently repeats a wait for as long as anything moves, the message itself or any other.
-func (r *round) patiently(ctx context.Context, m *client.Sending, wait func(context.Context) error) error {
-	for before := int64(0); ; {
-		tick, cancel := context.WithTimeout(ctx, min(r.s.timeout, time.Second))
-		err := wait(tick)
-		cancel()
-		if now, _ := m.Progress(); now > before || err == nil {
-			before = now
-			r.touch()
-		}
-		stalled := time.Since(time.Unix(0, r.moved.Load())) >= r.s.timeout
-		if !errors.Is(err, context.DeadlineExceeded) || stalled {
-			return err
-		}
+// export writes the receipt files that are owed for delivered messages, which share one stamp.
+func (r *round) export(ctx context.Context) {
+	isDue := func(result copyResult) bool {
+		return result.Stage == string(client.StateDelivered) && result.record.key.file != ""
 	}
-}
-
-// start hands the client a recipient's message. One that the client does not take is due in a later run.
-func (r *round) start(ctx context.Context, result *copyResult) {
-	m, err := r.queue(ctx, result.To)
-	switch {
-	case errors.Is(err, client.ErrIdentity): // no message can be encrypted to it
-		result.Stage, result.Error = string(client.StateRefused), err.Error()
-	case err != nil:
-		result.Error = err.Error()
-	default:
-		r.follow(ctx, m, result)
-	}
-}
-
-func (r *round) queue(ctx context.Context, to client.Identity) (*client.Sending, error) {
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	r.touch()
-	ctx, cancel := context.WithTimeout(ctx, r.s.timeout) // it waits behind an earlier file to the same recipient
-	defer cancel()
-	return r.c.Records.QueueAt(ctx, r.key(to), r.Place, to, r.Envelope, io.NewSectionReader(r.content, 0, r.Size))
-}
-
-// follow takes a message through its stages. A full mailbox ends the wait at once, and an overload does not.
-func (r *round) follow(ctx context.Context, m *client.Sending, result *copyResult) {
-	defer r.done.Add(1)
-	err := r.patiently(ctx, m, func(ctx context.Context) error { return accepted(ctx, m) })
-	if err == nil {
-		result.Stage = stageAccepted
-	}
-	if err == nil || errors.Is(err, mail.ErrOverloaded) {
-		err = r.patiently(ctx, m, func(ctx context.Context) error {
-			delivery, err := m.Delivered(ctx)
-			if err == nil {
-				result.Stage, result.Hash = string(client.StateDelivered), delivery.ID().String()
-			}
-			return err
-		})
-	}
-	switch {
-	case err == nil:
+	if !slices.ContainsFunc(r.results, isDue) {
 		return
-	case errors.Is(err, mail.ErrConflict), errors.Is(err, mail.ErrRemoved):
-		result.Stage = string(client.StateUnknown)
-	case errors.Is(err, mail.ErrSignature), errors.Is(err, mail.ErrTooLarge):
-		result.Stage = string(client.StateRefused)
-	}
-	result.Error = err.Error()
-}
-
-// export writes the receipt files of the delivered messages, which share one stamp.
-func (r *round) export(ctx context.Context) error {
-	records, err := r.records()
-	if err != nil {
-		return err
 	}
 	defer r.s.meanwhile("waiting for the anchors' stamp for the receipts")()
 	stamping, cancel := context.WithTimeout(ctx, r.s.timeout)
@@ -254,22 +209,35 @@ func (r *round) export(ctx context.Context) error {
 	defer cancel()
 	var exports errgroup.Group
 	exports.SetLimit(maxExports)
-	for i, to := range r.To {
-		result, record := &r.results[i], records[to]
-		if result.Stage != string(client.StateDelivered) {
-			continue
-		}
-		exports.Go(func() error {
-			if _, err := r.s.exportReceipt(writing, r.c, &record, r.Receipts[i], nil); err != nil {
-				result.Error = "its receipt is not written: " + err.Error()
+	for i := range r.results {
+		if result := &r.results[i]; isDue(*result) {
+			exports.Go(func() error {
+				if err := r.write(writing, result); err != nil {
+					result.Error = "its receipt is not written: " + err.Error()
+				}
 				return nil
-			}
-			patience.Renew(writing, 0)
-			result.Receipt = r.Receipts[i]
-			return nil
-		})
+			})
+		}
 	}
-	return exports.Wait()
+	_ = exports.Wait() // each result has its error
+}
+
+// write replaces no file but one with the same receipt.
+func (r *round) write(ctx context.Context, result *copyResult) error {
+	record, err := r.c.Records.Get(result.record.Serial)
+	if err != nil {
+		return err
+	}
+	file := result.record.key.file
+	if exists(file) && writtenBefore(file, record.ID) == nil {
+		file = asideName(file, record.Serial)
+	}
+	if _, err := r.s.exportReceipt(ctx, r.c, &record, file, nil); err != nil {
+		return err
+	}
+	patience.Renew(ctx, 0)
+	result.Receipt = file
+	return nil
 }
 
 func (r *round) print() error {
@@ -307,6 +275,6 @@ func (r *round) verdict() error {
 	if len(failed) > most {
 		names += ", and more"
 	}
-	err := fmt.Errorf("there is no receipt for %d of %s: %s", len(failed), count(len(r.To), "recipient"), names)
+	err := fmt.Errorf("there is no receipt for %d of %s: %s", len(failed), count(len(r.results), "recipient"), names)
 	return fail(cmp.Or(code, exitFailure), err, "%s", hint)
 }

@@ -175,7 +175,7 @@ func (r *sentRun) prepare(f *pflag.FlagSet) error {
 
 // page opens a client only if it must, since that checks all records first.
 func (r *sentRun) page(ctx context.Context) (page client.Page, err error) {
-	if r.config.Keep == (client.Keep{}) && !hasOldLedger(r.config.Dir) {
+	if r.config.Keep == (client.Keep{}) && !hasOldLedger(r.config.Dir) && !exists(filepath.Join(r.config.Dir, oldMailings)) {
 		if !exists(r.config.Dir) {
 			return page, nil
 		}
@@ -230,9 +230,6 @@ func (r *sentRun) aboutOne(ctx context.Context, text string) (err error) {
 		return fail(exitFailure, err, "`%s` lists those that there are", r.commandLine("sent", "--as", r.as))
 	case (r.erase || r.receiptFile != "") && record.State == client.StatePending:
 		return fail(exitSaved, client.ErrStillPending, "`%s` goes on with it", r.commandLine("send", "--resume", "--as", r.as))
-	case r.erase && strings.HasPrefix(record.Key, mailingKey):
-		return fail(exitSaved, errors.New("the record keeps an unfinished message to many from being sent twice"),
-			"`%s` goes on with that", r.commandLine("send", "--resume", "--as", r.as))
 	case r.erase:
 		if err := c.Records.Erase(serial); err != nil {
 			return err

@@ -2,6 +2,8 @@ package livetest
 
 import (
 	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -44,6 +48,7 @@ func TestPartners(t *testing.T) {
 		"AreShownByName": partnersAreShownByName, "GetAFileOnceThroughKills": partnersGetAFileOnceThroughKills,
 		"GetNothingTwiceFromABackup": partnersGetNothingTwiceFromABackup,
 		"AreNotHeldUpByOne":          partnersAreNotHeldUpByOne, "GetNothingFromABadCommand": partnersGetNothingFromABadCommand,
+		"GetWhatTheReleaseHasSaved": partnersGetWhatTheReleaseHasSaved, "KeepEachMonthsReceipts": partnersKeepEachMonthsReceipts,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(&live{T: t, bin: shared.bin, ctx: shared.ctx, dir: t.TempDir(), net: shared.net})
@@ -75,33 +80,73 @@ func partnersAreShownByName(l *live) {
 	l.contains(read, "p1: thanks")
 }
 
-// killOnceSaved kills a send to many as soon as it has saved its content, and returns its state's directory.
-func (l *live) killOnceSaved(args ...string) (state string) {
-	send := l.command("lanternet", args...)
+func (l *live) sendState() string {
+	states, _ := filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*"))
+	return append(states, filepath.Join(l.dir, "none"))[0]
+}
+
+// killOnceSaved kills a send to many as soon as it has saved its messages. Its output is full, so it cannot end first.
+func (l *live) killOnceSaved(args ...string) {
+	reader, full, err := os.Pipe()
+	l.check(err)
+	defer func() { _, _ = reader.Close(), full.Close() }()
+	l.check(full.SetWriteDeadline(time.Now().Add(100 * time.Millisecond)))
+	for _, size := range []int{1 << 20, 1} {
+		for written := size; written == size; {
+			written, _ = full.Write(make([]byte, size))
+		}
+	}
+	send, copied := l.command("lanternet", args...), l.TempDir()
+	send.Stdout = full
 	l.check(send.Start())
 	defer func() { _, _ = send.Process.Kill(), send.Wait() }()
 	for {
 		l.check(l.ctx.Err())
-		saved, _ := filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*", "mailings", "*", "mailing.json"))
-		if len(saved) > 0 {
-			return filepath.Join(saved[0], "..", "..", "..")
+		state, _ := os.ReadFile(filepath.Join(l.sendState(), "client.db")) // until it is there and whole, no record is listed
+		l.check(os.WriteFile(filepath.Join(copied, "client.db"), state, 0o600))
+		if page, _ := client.ListRecords(copied, client.Query{Limit: 1}); len(page.Records) > 0 && page.Records[0].Key != "" {
+			return
 		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
-// The backup has the content, and the records from before it was saved. More is sent before it is put back.
+// saveAsReleased leaves a message to many as release 16816792 does before any recipient's turn.
+func (l *live) saveAsReleased(secrets []*quorum.Secret, proofs, content string) {
+	fields := map[string]any{
+		"format": 1, "size": len(content), "digest": quorum.Hash(sha256.Sum256([]byte(content))),
+		"place": l.open(client.Config{}).Records.NewPlace(),
+	}
+	var to, receipts []string
+	for i, secret := range secrets {
+		to, receipts = append(to, client.IdentityOf(secret).String()), append(receipts, filepath.Join(proofs, fmt.Sprintf("p%d.json", i)))
+	}
+	if fields["to"], fields["receipts"] = to, receipts; len(content) > client.MaxPlaintext {
+		fields["envelope"] = mail.Envelope{Name: "prices", Sent: chain.Millis(time.Now())}
+	}
+	text, err := json.Marshal(fields)
+	dir := filepath.Join(l.sendState(), "mailings", "1799570400-"+rand.Text())
+	l.check(errors.Join(err, os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "content"), []byte(content), 0o600),
+		os.WriteFile(filepath.Join(dir, "mailing.json"), text, 0o600)))
+}
+
+// The backup is made once the message is saved, by this build or by the release. More is sent before it is put back.
 func partnersGetNothingTwiceFromABackup(l *live) {
 	secrets, file := l.partners(8), strings.Repeat("price\n", 20_000)
 	l.check(os.WriteFile(filepath.Join(l.dir, "prices"), []byte(file), 0o600))
 	l.lanternet(0, "", "send", "--to-list", "partners", "hello")
-	states, _ := filepath.Glob(filepath.Join(l.dir, "*", "*", "me", "send-*", "client.db"))
-	for _, content := range [][]string{{"notice"}, {"--file", "prices"}} {
-		records, err := os.ReadFile(states[0])
-		l.check(err)
+	state := l.sendState()
+	for _, save := range []func(proofs string){
+		func(proofs string) { l.killOnceSaved("send", "--to-list", "partners", "--receipts", proofs, "notice") },
+		func(proofs string) {
+			l.killOnceSaved("send", "--to-list", "partners", "--receipts", proofs, "--file", "prices")
+		},
+		func(proofs string) { l.saveAsReleased(secrets, proofs, "notice") },
+		func(proofs string) { l.saveAsReleased(secrets, proofs, file) },
+	} {
 		backup, proofs := l.TempDir(), l.TempDir()
-		state := l.killOnceSaved(append([]string{"send", "--to-list", "partners", "--receipts", proofs}, content...)...)
+		save(proofs)
 		l.check(os.CopyFS(backup, os.DirFS(state)))
-		l.check(os.WriteFile(filepath.Join(backup, "client.db"), records, 0o600))
 		first, _ := l.lanternet(0, "", "send", "--resume", "--json")
 		l.lanternet(0, "", "send", "p0", "more")
 		l.check(errors.Join(os.RemoveAll(state), os.RemoveAll(proofs), os.Rename(backup, state)))
@@ -110,8 +155,53 @@ func partnersGetNothingTwiceFromABackup(l *live) {
 		}
 		l.lanternet(0, "", "verify", filepath.Join(proofs, "p0.json"), "--to", "p0")
 	}
-	l.allHave(secrets[:1], "hello", "notice", "more", file, "more")
-	l.allHave(secrets[1:], "hello", "notice", file)
+	l.allHave(secrets[:1], "hello", "notice", "more", file, "more", "notice", "more", file, "more")
+	l.allHave(secrets[1:], "hello", "notice", file, "notice", file)
+}
+
+// The release's message is listed, and keeps its place before a correction. Then a backup brings its directory back.
+func partnersGetWhatTheReleaseHasSaved(l *live) {
+	secrets, stale := l.partners(3), l.TempDir()
+	l.lanternet(0, "", "send", "p0", "hello")
+	l.saveAsReleased(secrets, l.TempDir(), "closed")
+	mailings := filepath.Join(l.sendState(), "mailings")
+	l.check(os.CopyFS(stale, os.DirFS(mailings)))
+	listed, _ := l.lanternet(0, "", "sent", "--state", "pending")
+	l.contains(listed, " p0 ", " p1 ", " p2 ")
+	l.lanternet(0, "", "send", "p2", "open")
+	l.lanternet(0, "", "send", "--resume")
+	l.check(os.CopyFS(mailings, os.DirFS(stale)))
+	l.lanternet(0, "", "send", "--resume")
+	l.allHave(secrets[:1], "hello", "closed")
+	l.allHave(secrets[1:2], "closed")
+	l.allHave(secrets[2:], "closed", "open")
+}
+
+// January's file is stuck for one partner. Its receipts are archived, and February's take their names.
+func partnersKeepEachMonthsReceipts(l *live) {
+	secrets, own := l.partners(2), l.name("me", "0")
+	blocker := l.open(client.Config{Secret: secrets[0]})
+	l.check(blocker.Block(l.ctx, client.IdentityOf(own)))
+	l.lanternet(0, "", "send", "p0", "first") // whose receipt tells the sender's section of the block
+	for _, month := range []string{"january", "february"} {
+		l.check(os.RemoveAll(filepath.Join(l.dir, "proofs")))
+		l.check(os.WriteFile(filepath.Join(l.dir, month), bytes.Repeat([]byte(month), 20_000), 0o600))
+		told, _ := l.lanternet(8, "", "send", "--to-list", "partners", "--receipts", "proofs", "--file", month)
+		l.contains(told, "p0: saved", "p1: delivered")
+	}
+	l.check(blocker.Reset(l.ctx, client.IdentityOf(own)))
+	for l.command("lanternet", "send", "--resume").Run() != nil {
+		l.check(l.ctx.Err())
+	}
+	for _, name := range []string{"p0", "p1"} {
+		l.lanternet(0, "", "verify", "proofs/"+name+".json", "--to", name, "--payload", "february")
+	}
+	late, _ := filepath.Glob(filepath.Join(l.dir, "proofs", "*.json.*"))
+	if len(late) != 1 {
+		l.Fatalf("January's receipts are %q", late)
+	}
+	l.lanternet(0, "", "verify", late[0], "--to", "p0", "--payload", "january")
+	l.allHave(secrets[:1], "first", strings.Repeat("january", 20_000), strings.Repeat("february", 20_000))
 }
 
 // Each run is killed later than the one before, until one ends by itself.
