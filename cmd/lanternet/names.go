@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/lanternet/lanternet/internal/daemon/node"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
 	"github.com/lanternet/lanternet/internal/textfile"
+	"github.com/lanternet/lanternet/quorum"
 )
 
 const nameHelp = `Give another's identity a name on this machine, which every command then takes and
@@ -27,10 +27,8 @@ shows. With only a name, print its identity. With neither, list all such names.
 
 A name is never changed unless it is removed first, and nobody else can claim one.
 --import reads a name and an identity from each line, as the list has them, or as
-in a CSV file. If any line is wrong, no name is added.`
-
-// maxList bounds a file of names or of recipients.
-const maxList = 4 << 20
+in a CSV file, which may have a header and further columns. A name has up to 32
+letters from a to z, digits, and any of "_.-". If any line is wrong, no name is added.`
 
 // partners is a directory with a file for each name of another's identity, which holds that as text. Its own name
 // starts with a dot, as that of no identity does.
@@ -64,6 +62,25 @@ func (p partners) all() map[string]client.Identity {
 		}
 	}
 	return named
+}
+
+// ownUnlessPartners returns one of the user's own identities, unless a partner has its name too.
+func (h *home) ownUnlessPartners(name string, secret *quorum.Secret) (client.Identity, error) {
+	own, err := h.identityOf(name, secret)
+	if other, missing := h.partners().get(name); err == nil && missing == nil && other != own {
+		err = fail(exitUsage, fmt.Errorf("%s is the name of your own identity %v, and of the partner %v", name, own, other),
+			"rename the directory %s, or run `%s`", filepath.Dir(h.keyFile(name)), h.commandLine("name", "--remove", name))
+	}
+	return own, err
+}
+
+// freeOfPartners returns a name for one of the user's own identities, with a number if a partner has it.
+func (h *home) freeOfPartners(wanted string) string {
+	name := wanted
+	for i := 2; exists(h.partners().path(name)); i++ {
+		name = fmt.Sprint(wanted, i)
+	}
+	return name
 }
 
 // nameBook has one name for each identity that has any, by address.
@@ -108,6 +125,7 @@ func nameCommand(a *app) *cobra.Command {
 	n := &nameRun{home: a.newHome(cmd)}
 	listFlag(cmd.Flags(), &n.remove, "remove", "forget these `names`")
 	cmd.Flags().StringVar(&n.list, "import", "", "add the names in this `file`")
+	refuseRepeats(cmd.Flags(), "import")
 	cmd.MarkFlagsMutuallyExclusive("remove", "import")
 	cmd.ValidArgsFunction = n.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -195,70 +213,26 @@ func (n *nameRun) forget() error {
 	return rawio.SyncDir(string(n.partners()))
 }
 
-// row is the words of one line of a list.
-type row struct {
-	line  int
-	words []string
-}
-
-// readList splits a file's lines at spaces, commas and semicolons, and drops quotes. It leaves out blank lines, and
-// those that start with #.
-func readList(path string) (rows []row, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fail(exitUsage, err, "")
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxList+1))
-	if err == nil && len(text) > maxList {
-		err = fmt.Errorf("%s is over 4 MiB", path)
-	}
-	if err != nil {
-		return nil, fail(exitUsage, err, "")
-	}
-	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(text)))
-	for i, line := range strings.Split(lines, "\n") {
-		words := strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;"`, r) })
-		if len(words) > 0 && !strings.HasPrefix(words[0], "#") {
-			rows = append(rows, row{i + 1, words})
-		}
-	}
-	if len(rows) == 0 {
-		return nil, fail(exitUsage, fmt.Errorf("%s lists nobody", path), "")
-	}
-	return rows, nil
-}
-
-// isHeader reports whether a list's first row names its columns, as that of a CSV file may.
-func (r row) isHeader() bool {
-	return len(r.words) == 2 && strings.EqualFold(r.words[0], "name") && strings.EqualFold(r.words[1], "identity")
-}
-
 func (n *nameRun) importList() error {
-	rows, err := readList(n.list)
+	list, err := n.readSheet(n.list)
 	if err != nil {
 		return err
 	}
 	var added []partner
 	seen := map[string]client.Identity{} // in lower case, since some file systems do not tell cases apart
-	for _, r := range rows {
-		if r.isHeader() {
-			continue
-		}
-		id, err := client.ParseIdentity(r.words[len(r.words)-1])
-		had, twice := seen[strings.ToLower(r.words[0])]
-		switch {
-		case len(r.words) != 2:
-			err = errors.New("it is not one name and one identity")
-		case err == nil && twice && had != id:
-			err = fmt.Errorf("an earlier line has the name %s too", r.words[0])
-		case err == nil:
-			err = n.check(partner{r.words[0], id})
-		}
+	err = list.each("no name has been added", func(r row) error {
+		p, err := list.partner(r)
 		if err != nil {
-			return fail(exitUsage, fmt.Errorf("%s, line %d: %w", n.list, r.line, err), "no name has been added")
+			return err
 		}
-		added, seen[strings.ToLower(r.words[0])] = append(added, partner{r.words[0], id}), id
+		if had, twice := seen[strings.ToLower(p.Name)]; twice && had != p.Identity && p.Name != "" {
+			return fmt.Errorf("an earlier line has the name %s too", p.Name)
+		}
+		added, seen[strings.ToLower(p.Name)] = append(added, p), p.Identity
+		return n.check(p)
+	})
+	if err != nil {
+		return err
 	}
 	if err := n.add(added...); err != nil {
 		return err

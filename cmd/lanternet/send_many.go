@@ -28,14 +28,14 @@ const maxRecipients = 10_000
 
 // manyFlags are those of send that name several recipients. See journal/partners.md.
 type manyFlags struct {
-	to             []string
-	list, receipts string
+	to, lists []string
+	receipts  string
 }
 
 func (m *manyFlags) add(cmd *cobra.Command) {
 	f := cmd.Flags()
 	listFlag(f, &m.to, "to", "send to each of these `recipients`, in place of RECIPIENT; may be repeated")
-	f.StringVar(&m.list, "to-list", "", "send to the recipient on each line of this `file`, too")
+	f.StringArrayVar(&m.lists, "to-list", nil, "send to the recipient on each line of this `file`, too; may be repeated")
 	f.StringVar(&m.receipts, "receipts", "", "with --to: save each recipient's receipt in this `directory`")
 	for _, name := range []string{"resume", "lines", "raw", "accepted", "receipt", "confirm", "await-reply"} {
 		for _, own := range []string{"to", "to-list", "receipts"} {
@@ -49,49 +49,37 @@ func isForMany(cmd *cobra.Command) bool {
 }
 
 // recipients returns each identity once, in the order given.
-func (m *manyFlags) recipients(h *home, cmd *cobra.Command) (ids []client.Identity, err error) {
-	var rows []row
-	if cmd.Flags().Changed("to-list") {
-		if rows, err = readList(m.list); err != nil {
-			return nil, err
-		}
-	}
-	rows = slices.DeleteFunc(rows, row.isHeader)
-	if len(m.to)+len(rows) == 0 || len(m.to)+len(rows) > maxRecipients {
-		return nil, fail(exitUsage, fmt.Errorf("give 1 to %d recipients, with --to or --to-list", maxRecipients), "")
-	}
+func (m *manyFlags) recipients(h *home) (ids []client.Identity, err error) {
 	for _, text := range m.to {
-		id, err := h.resolve(strings.TrimSpace(text))
+		id, err := h.resolve(text)
 		if err != nil {
 			return nil, fmt.Errorf("--to %q: %w", text, err)
 		}
 		ids = append(ids, id)
 	}
-	for _, r := range rows {
-		id, err := r.recipient(h)
+	for _, path := range m.lists {
+		list, err := h.readSheet(path)
 		if err != nil {
-			return nil, fail(exitUsage, fmt.Errorf("%s, line %d: %w", m.list, r.line, err), "nothing has been sent")
+			return nil, err
 		}
-		ids = append(ids, id)
+		err = list.each("nothing has been sent", func(r row) error {
+			id, err := list.recipient(h, r)
+			ids = append(ids, id)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	seen := map[client.Identity]bool{}
-	return slices.DeleteFunc(ids, func(id client.Identity) (had bool) {
+	ids = slices.DeleteFunc(ids, func(id client.Identity) (had bool) {
 		had, seen[id] = seen[id], true
 		return had
-	}), nil
-}
-
-// recipient reads a name, an identity, or both as `lanternet name` lists them.
-func (r row) recipient(h *home) (client.Identity, error) {
-	last := r.words[len(r.words)-1]
-	if len(r.words) > 2 || len(r.words) == 2 && (!validName(r.words[0]) || !isIdentity(last)) {
-		return client.Identity{}, errors.New("it is not one recipient")
+	})
+	if len(ids) == 0 || len(ids) > maxRecipients {
+		return nil, fail(exitUsage, fmt.Errorf("give 1 to %d recipients, with --to or --to-list", maxRecipients), "")
 	}
-	id, err := h.resolve(last)
-	if named, unknown := h.resolve(r.words[0]); err == nil && unknown == nil && named != id {
-		return id, fmt.Errorf("%s is the name of another identity here", r.words[0])
-	}
-	return id, err
+	return ids, nil
 }
 
 // receiptFiles names each recipient's. No two differ only in case, which some file systems ignore.
@@ -136,7 +124,7 @@ type manyOrder struct {
 // newManyOrder checks the command, and reads any content but a file's.
 func newManyOrder(s *sendRun, cmd *cobra.Command, args []string) (o *manyOrder, err error) {
 	o = new(manyOrder)
-	if o.to, err = s.many.recipients(s.home, cmd); err != nil {
+	if o.to, err = s.many.recipients(s.home); err != nil {
 		return nil, err
 	}
 	if err := checkText(s, cmd, args); err != nil {

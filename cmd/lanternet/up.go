@@ -42,6 +42,8 @@ type upRun struct {
 	*home
 	config localnet.Config
 	once   bool
+	// alice and bob name the identities of the first message.
+	alice, bob string
 }
 
 // upResult describes a network that is up.
@@ -147,7 +149,7 @@ func (u *upRun) firstMessage(ctx context.Context) (_ *sendResult, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := u.open(ctx, "alice", "send", client.Config{})
+	c, err := u.open(ctx, u.alice, "send", client.Config{})
 	if err != nil {
 		return nil, err
 	}
@@ -177,24 +179,26 @@ func (u *upRun) firstMessage(ctx context.Context) (_ *sendResult, err error) {
 // couple makes sure of alice and bob, and returns bob. A new bob lives at the far side of the network.
 func (u *upRun) couple() (client.Identity, error) {
 	const far = 3 // bits, enough for 8 sections
-	alice, _, err := u.secret("alice")
+	u.alice, u.bob = u.freeOfPartners("alice"), u.freeOfPartners("bob")
+	alice, _, err := u.secret(u.alice)
 	if err != nil {
 		return client.Identity{}, err
 	}
-	if bob, ok := u.identities()["bob"]; ok {
+	if bob, ok := u.identities()[u.bob]; ok {
 		return bob, nil
 	}
 	here := client.IdentityOf(alice).Address().Prefix(far)
 	for {
 		secret := quorum.GenerateSecret()
 		if bob := client.IdentityOf(secret); bits.OnesCount64(here.Distance(bob.Address().Prefix(far))) == far {
-			return bob, node.WriteKey(u.keyFile("bob"), secret)
+			return bob, node.WriteKey(u.keyFile(u.bob), secret)
 		}
 	}
 }
 
 func (u *upRun) write(w io.Writer, r *upResult) {
-	fmt.Fprintf(w, "%s are up, in %s\n\nalice sent bob a message:\n", count(len(r.Nodes), "node"), count(r.Sections, "section"))
+	fmt.Fprintf(w, "%s are up, in %s\n\n%s sent %s a message:\n",
+		count(len(r.Nodes), "node"), count(r.Sections, "section"), u.alice, u.bob)
 	r.Message.writeTrace(w)
 	if u.once {
 		return
@@ -208,7 +212,9 @@ func (u *upRun) write(w io.Writer, r *upResult) {
 	if u.config.Dir != localDir || !findsLocalNetwork() {
 		fmt.Fprintf(w, "  export LANTERNET_NETWORK=%s\n", r.Network)
 	}
-	for _, next := range []string{"recv bob", "send bob hello again", "trace bob --as alice", "status --node " + r.Nodes[0]} {
+	for _, next := range []string{
+		"recv " + u.bob, "send " + u.bob + " hello again", "trace " + u.bob + " --as " + u.alice, "status --node " + r.Nodes[0],
+	} {
 		fmt.Fprintf(w, "  %s %s\n", program, next)
 	}
 	fmt.Fprintln(w, "\nCtrl-C stops the network.")
