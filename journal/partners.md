@@ -1,6 +1,6 @@
 # Partners: names, and one message to many
 
-**Decision.** A name is a file that holds an identity. A message to many is saved once, with its recipients and a place, and each recipient's message then gets a record whose key names both.
+**Decision.** A name is a file that holds an identity. A message to many is one ordinary message for each recipient, all saved in one commit. [It had a ledger of its own](#the-second-ledger-goes) at first, which the next three sections describe.
 
 ## The problem
 
@@ -21,6 +21,22 @@ A partner was 60 characters in every command and every listing. A notice to 200 
 The first build drew each recipient's stream and salt when that message was saved. An independent test backed the directory up while a message to many was unfinished, let it finish, and restored the backup. All 60 got it twice.
 Now the stream's nonce and the salts follow from a place that is saved with the content, so a backup is an ordinary old copy of the sender.
 Each first message then asks for its rank, since two copies must not sign different guesses. That took 200 recipients from 0.8 s, in one run, to the figures below.
+
+## The second ledger goes
+
+Recipients that had yet to have their turn were only in `mailings/`. So later mail overtook them ([WX8](bugs/WX8.md)), `sent` denied them ([WX10](bugs/WX10.md)), a backup could part the two ledgers ([WX45](bugs/WX45.md)), and stuck recipients kept the turns ([GX24](bugs/GX24.md), [GX25](bugs/GX25.md)).
+
+`Records.SendAll` now signs every recipient's first part at once, and holds the store's commits until the last. A backup is from before that commit or after it, so it needs no place. A file has one copy, which the last of its letters removes.
+The records' keys say only what the command still owes: its report, and each receipt file.
+
+| Question | Chosen | Lost, on paper |
+|---|---|---|
+| A recipient has an unfinished file | The new message is signed in a further stream, which leaves the file its numbers, and asks for its rank once the file has ended. | Refusing the whole: one blocked partner would stop every later notice. Unsigned records with drafts: a second queue that every other send must look into. |
+| One copy of a file | Each letter's record names it. | Hard links, which most backups turn into 10,000 copies. |
+| What the release has saved | It is imported as the state opens, at its place. | Keeping its code until it has finished. |
+
+**Cost.** Each recipient's first part, of up to 64 KiB, and a hash for each later part are in memory and in `client.db` from the start.
+The files of all recipients now move together, so the first is whole later than before.
 
 ## Figures
 

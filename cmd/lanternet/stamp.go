@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/daemon/rawio"
 )
 
 const stampHelp = `Make receipt files last. It rewrites each in place, and needs no identity.
@@ -185,10 +187,36 @@ func (f receiptFile) save(network *chain.Network) (client.Finding, error) {
 	} else if err != nil {
 		return finding, fail(exitInvalid, err, "that file was not changed")
 	}
-	if after := f.dossier.File(); !bytes.Equal(after, f.before) {
-		return finding, cmp.Or(node.RewriteFile(f.path, after), err)
+	if !bytes.Equal(f.dossier.File(), f.before) {
+		return finding, cmp.Or(f.rewrite(), err)
 	}
 	return finding, err
+}
+
+// rewrite loses nothing that another command has written to the file since it was read.
+func (f receiptFile) rewrite() error {
+	defer lockReceipts(f.path, rawio.Exclusive)()
+	now := writtenBefore(f.path, f.dossier.Receipt.Message.Hash)
+	if now == nil {
+		return fail(exitFailure, errors.New("it was replaced or removed meanwhile, and is left so"), "run this again")
+	}
+	f.dossier.Confirmation = cmp.Or(f.dossier.Confirmation, now.Confirmation)
+	return node.RewriteFile(f.path, f.dossier.File())
+}
+
+// lockReceipts keeps a command that writes a receipt file from coming between another's reading and rewriting.
+// It locks the file's directory, if the system can. A holder that is stopped holds others up only briefly.
+func lockReceipts(path string, kind rawio.LockKind) (unlock func()) {
+	const longest = 2 * time.Second
+	target, _ := filepath.EvalSymlinks(path) // a new file has none
+	dir, err := os.Open(filepath.Dir(cmp.Or(target, path)))
+	if err != nil {
+		return func() {}
+	}
+	for began := time.Now(); errors.Is(rawio.TryLock(dir, kind), rawio.ErrLocked) && time.Since(began) < longest; {
+		time.Sleep(time.Millisecond)
+	}
+	return func() { _ = dir.Close() }
 }
 
 func stampVerdict(short int, trouble error) error {
