@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/restart"
 )
@@ -93,6 +94,28 @@ func TestPlannedStopsLeaveAQuorum(t *testing.T) {
 				w.must("a letter after the stops", w.sendOnce(0))
 			})
 		}
+	}
+}
+
+func TestAMemberOfFourWaitsWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	params := chain.DefaultParams()
+	params.MinSeats = chain.LeastMembers // so that, as by default, it evicts nobody
+	w := restoringNetworkWith(t, 0, 4, params)
+	w.stopInTurn(w.nodes[3:], 0)
+	w.run(10 * time.Second)
+	for began := w.now; w.now.Sub(began) < restart.LongestWait; w.run(time.Second) {
+		if w.turn(w.nodes[2], core.Stop{}).MayStop {
+			t.Fatalf("it took the quorum away after %v", w.now.Sub(began))
+		}
+	}
+	w.must("a letter meanwhile", w.sendOnce(0))
+	for _, n := range w.nodes[:2] {
+		w.turn(n, core.Stop{})
+	}
+	began := w.now
+	if w.stopInTurn(w.nodes[:3], 0); w.now.Sub(began) > 10*time.Second {
+		t.Errorf("the whole section took %v to stop", w.now.Sub(began))
 	}
 }
 

@@ -119,7 +119,7 @@ func (t *Turns) weigh() {
 	if others.staying > 0 && waited < answerWithin {
 		others.staying += others.silent // This is no stop of the whole section, and their answers may be on their way.
 	}
-	needed := others.silent+others.ahead >= third && others.staying >= leastQuorum
+	needed := others.silent+others.ahead >= third && others.staying >= leastStaying(roster)
 	switch {
 	case others.silent <= roster.Spare() && !needed:
 		t.goNow()
@@ -133,6 +133,15 @@ func (t *Turns) weigh() {
 	case others.silent+others.ahead < third:
 		t.goNow()
 	}
+}
+
+// leastStaying is how many members must stay for the section to be worth a wait. The smallest section can evict nobody,
+// but it goes on when a member returns, if the waiting node makes up its quorum meanwhile.
+func leastStaying(roster quorum.Roster) int {
+	if len(roster) == chain.LeastMembers {
+		return leastQuorum - 1
+	}
+	return leastQuorum
 }
 
 // tally counts the other members by their last words.
