@@ -20,6 +20,8 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Run("626e01b6-files", func(t *testing.T) { unpack(t, programs, "626e01b6-files").filesAndStampsOpenWhole() })
 		t.Run("252d2197", func(t *testing.T) { unpack(t, programs, "252d2197").opensWhole() })
 		t.Run("252d2197-files", func(t *testing.T) { unpack(t, programs, "252d2197-files").filesAndStampsOpenWhole() })
+		t.Run("16816792", func(t *testing.T) { unpack(t, programs, "16816792").opensWhole() })
+		t.Run("16816792-files", func(t *testing.T) { unpack(t, programs, "16816792-files").filesAndStampsOpenWhole() })
 	})
 }
 
