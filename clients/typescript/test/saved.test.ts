@@ -9,6 +9,7 @@ import {
 import { Message, start } from "../src/mail.js";
 import { Saved, several } from "../src/saved.js";
 import { FileOfFormat7, SavedFile } from "../src/savedfile.js";
+import { StoreTakenError } from "../src/store.js";
 import { decode, encode, utf8, zeros } from "../src/wire.js";
 import { startNetwork } from "./network.js";
 
@@ -286,6 +287,20 @@ describe("saved letters", { timeout: 600_000 }, () => {
     damaged = false;
     await delivery;
     assert.deepEqual(await arrived(file), ["file"]);
+  });
+
+  test("a client ends once its store is taken, though a file is on its way", async (t) => {
+    const inner = memoryStore();
+    let taken = false;
+    const put: Store["put"] = async (name, value) => {
+      if (taken) throw new StoreTakenError("it is taken");
+      await inner.put(name, value);
+    };
+    const client = await open(new Identity(), { ...inner, put });
+    t.after(() => client.close());
+    const recipient = new Identity().toString();
+    const file = client.post(recipient, randomBytes(1_200_000), { onSaved: () => void (taken = true) });
+    await Promise.all([assert.rejects(file, StoreTakenError), assert.rejects(client.send(recipient, "later"), NotSavedError)]);
   });
 
   test("content is sent by its bytes, or refused", async (t) => {

@@ -11,10 +11,11 @@ import (
 )
 
 var (
-	release = flag.String("release", "", "a checkout of the release whose programs TestMake runs")
-	archive = flag.String("archive", "", "the file that TestMake writes")
-	hosts   = flag.Int("hosts", 0, "have TestMake store a network of so many hosts, with tickets, and not two sections")
-	files   = flag.Bool("files", false, "have TestMake store unfinished files, listed devices, stamps and a shared gateway")
+	release  = flag.String("release", "", "a checkout of the release whose programs TestMake runs")
+	archive  = flag.String("archive", "", "the file that TestMake writes")
+	hosts    = flag.Int("hosts", 0, "have TestMake store a network of so many hosts, with tickets, and not two sections")
+	files    = flag.Bool("files", false, "have TestMake store unfinished files, listed devices, stamps and a shared gateway")
+	partners = flag.Bool("partners", false, "have TestMake store names, a granted device, a work queue and a message to many")
 )
 
 // TestMake has a release write one of each thing that it stores.
@@ -27,6 +28,8 @@ func TestMake(t *testing.T) {
 		switch {
 		case *files:
 			s.storeFilesAndStamps()
+		case *partners:
+			s.storePartnersAndJobs()
 		case *hosts > 0:
 			s.storeTicketed(*hosts)
 		default:

@@ -22,6 +22,7 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Run("252d2197-files", func(t *testing.T) { unpack(t, programs, "252d2197-files").filesAndStampsOpenWhole() })
 		t.Run("16816792", func(t *testing.T) { unpack(t, programs, "16816792").opensWhole() })
 		t.Run("16816792-files", func(t *testing.T) { unpack(t, programs, "16816792-files").filesAndStampsOpenWhole() })
+		t.Run("16816792-partners", func(t *testing.T) { unpack(t, programs, "16816792-partners").partnersAndJobsOpenWhole() })
 	})
 }
 
