@@ -28,7 +28,7 @@ func (s *site) storePartnersAndJobs() {
 	s.same("the finished jobs", s.read("done"), "job 1\njob 2\njob 4\n")
 	s.sendLines("worker", numbered("job", 5, 6), "--lines", "--group", "late")
 
-	s.killAll()
+	s.kill(node(2), node(3))
 	s.exits(8, s.lanternet("send", "--as=alice", "--to=acme", "--to=dora", "--timeout=3s", "notice"))
 	s.exits(8, s.lanternet("send", "dora", "laptop 2", "--as=laptop", "--timeout=3s"))
 }
