@@ -67,7 +67,7 @@ func newFolder(path string) folder {
 }
 
 // save syncs a letter's content into the folder, whole or not at all, and returns its path. It replaces no file:
-// a name that other content has is told apart by the letter's ID. So a letter that comes again makes no second file.
+// a name that another letter has is told apart by the letter's ID. So a letter that comes again makes no second file.
 // Several commands may save one letter at once.
 func (f folder) save(name string, id quorum.Hash, content io.Reader) (path string, err error) {
 	dir := f.path
@@ -76,7 +76,7 @@ func (f folder) save(name string, id quorum.Hash, content io.Reader) (path strin
 	}
 	prefix := fmt.Sprintf("%s%.32s-", draftPrefix, id)
 	draft := filepath.Join(dir, prefix+rand.Text())
-	sum, err := writeDraft(draft, content)
+	sum, err := writeDraft(draft, id, content)
 	defer os.Remove(draft)
 	if err != nil {
 		return "", err
@@ -96,14 +96,15 @@ func (f folder) save(name string, id quorum.Hash, content io.Reader) (path strin
 	return path, rawio.SyncDir(dir)
 }
 
-// publishFile gives a draft the first name that is free, or finds its content under an earlier one.
+// publishFile gives a draft the first name that is free, or finds its letter under an earlier one. Two letters may have
+// the same name and content, so a file without the ID in its name is the letter's only if it is marked so.
 // A sender can work out any of these names and take it beforehand, so they have no end.
 func publishFile(draft, name string, id quorum.Hash, sum []byte) (path string, err error) {
 	stem, extension := safeName(name)
 	for n, suffix := 1, ""; ; n++ {
 		path = filepath.Join(filepath.Dir(draft), stem+suffix+extension)
 		err = rawio.Publish(draft, path)
-		if err == nil || hasSum(path, sum) {
+		if err == nil || (n > 1 || isLetter(path, id)) && hasSum(path, sum) {
 			return path, nil
 		}
 		if _, free := os.Lstat(path); free != nil {
@@ -116,13 +117,14 @@ func publishFile(draft, name string, id quorum.Hash, sum []byte) (path string, e
 	}
 }
 
-func writeDraft(path string, content io.Reader) (sum []byte, err error) {
+func writeDraft(path string, id quorum.Hash, content io.Reader) (sum []byte, err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return nil, err
 	}
 	rawio.Inherit(path)
 	markAsDownloaded(path)
+	markAsLetter(path, id)
 	hash := sha256.New()
 	_, err = io.Copy(io.MultiWriter(file, hash), content)
 	return hash.Sum(nil), errors.Join(err, file.Sync(), file.Close())

@@ -71,6 +71,17 @@ func TestAFileWhoseNameIsRefusedIsSavedUnderItsID(t *testing.T) {
 	}
 }
 
+func TestTwoLettersWithOneNameAndContentGetTwoFiles(t *testing.T) {
+	f := newFolder(t.TempDir())
+	for range 2 { // as after a kill
+		for i, want := range []string{"order.txt", "order-01000000.txt"} {
+			if path, err := f.save("order.txt", quorum.Hash{byte(i)}, strings.NewReader("tea")); filepath.Base(path) != want {
+				t.Errorf("letter %d is saved as %q: %v", i, path, err)
+			}
+		}
+	}
+}
+
 func TestASenderCannotTakeEveryNameOfAFile(t *testing.T) {
 	dir, id := t.TempDir(), quorum.Hash{1}
 	for taken := range 10 {

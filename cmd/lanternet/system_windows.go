@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/windows"
+
+	"github.com/lanternet/lanternet/quorum"
 )
 
 // withNodes refuses a command that runs nodes, signals them or dials as one.
@@ -33,6 +35,16 @@ func takesEscapes(device *os.File) bool {
 // markAsDownloaded has Windows treat a file as one from the Internet. Its sender chose its name, and so whether it runs.
 func markAsDownloaded(path string) {
 	_ = os.WriteFile(path+":Zone.Identifier", []byte("[ZoneTransfer]\r\nZoneId=3\r\n"), 0o666) // FAT keeps no such mark
+}
+
+const letterStream = ":lanternet.id"
+
+// markAsLetter notes which letter a file holds. Where no mark is kept, a letter that comes again gets a second file.
+func markAsLetter(path string, id quorum.Hash) { _ = os.WriteFile(path+letterStream, id[:], 0o666) }
+
+func isLetter(path string, id quorum.Hash) bool {
+	marked, err := os.ReadFile(path + letterStream)
+	return err == nil && string(marked) == string(id[:])
 }
 
 // forbidCoreDumps has nothing to do: Go turns Windows Error Reporting off.
