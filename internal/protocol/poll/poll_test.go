@@ -149,3 +149,29 @@ func TestAnAbsentOldInboxIsConfirmedOnlyAsFarAsTheReaderHasReached(t *testing.T)
 		t.Error("a reader that returns late cannot flush")
 	}
 }
+
+// Clients that have given up in an outage have each left a guess, and those refute each other.
+func TestAbandonedGuessesKeepNoMemberFromItsWord(t *testing.T) {
+	s := newSection(t)
+	n, now := s.nodes[0].Env.Net, s.nodes[0].Env.Now
+	for i := range call.MaxMarks + 50 {
+		name := s.sent.Stream
+		name.Nonce[6], name.Nonce[7] = byte(1+i>>8), byte(i)
+		guess, _ := mail.NewMessage(n, s.alice, name, mail.Position{}, nil)
+		guess.SetRank(n, s.alice, mail.RankAt(now)+mail.GuessMark)
+		for _, member := range s.nodes[:5] {
+			member.Store(mail.Outbox, deliverytest.Mail{Stream: name, Messages: []mail.Message{guess}})
+		}
+	}
+	q := s.question()
+	q.Reached = nil
+	signers := 0
+	for _, answer := range s.hear(s.ask(q, s.alice), 1, 2, 3, 4) {
+		if len(answer.Pending) == 1 {
+			signers += len(answer.Signers)
+		}
+	}
+	if signers != 5 {
+		t.Errorf("%d members name the one stream that is pending", signers)
+	}
+}

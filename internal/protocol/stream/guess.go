@@ -2,7 +2,6 @@ package stream
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/wire"
@@ -151,16 +150,8 @@ func (gs Guesses) predates(rank uint64, refounded time.Time) bool {
 // would wait for each other.
 func (gs Guesses) Drained(e *Entry, guess uint64, last mail.Position) (position mail.Position, settled bool) {
 	position = mail.DrainedPosition(mail.Position{Number: guess, Hash: last.Hash}, gs.ledger.Past(&e.Stream).Sum^e.share())
-	if guess > 1 {
-		return position, true
-	}
-	pending := gs.ledger.Totals.Pending(&e.Stream)
-	certified := func(nonce [8]byte) bool { return gs.ledger.Sibling(&e.Stream, nonce).Certified.Number > 0 }
-	return position, len(pending) <= maxAbandoned && !slices.ContainsFunc(pending, certified)
+	return position, guess > 1 || gs.ledger.Totals.pendingOf(&e.Stream).certified == 0
 }
-
-// maxAbandoned bounds the outboxes that Drained looks up.
-const maxAbandoned = 256
 
 // Cleared returns how far an attestation, if it is genuine, shows that an outbox's guesses are in order, or 0. Either a
 // quorum has certified them, with no lift that the outbox lacks. Or the recipient has read all the sender's other mail
@@ -254,8 +245,9 @@ func (l *Ledger) Sibling(s *mail.Stream, nonce [8]byte) *Entry {
 // Announce raises the highest rank between a stream's sender and recipient, if the ledger has any outbox of theirs
 // that counts toward it. A rank that the sender has not signed is ignored.
 func (l *Ledger) Announce(s *mail.Stream, top mail.SignedRank) {
-	nonces := append([][8]byte{s.Nonce, l.Past(s).owner}, l.Totals.Pending(s)...)
-	for _, nonce := range nonces[:min(len(nonces), maxCompared)] {
+	past, pending := l.Past(s), l.Totals.Pending(s)
+	nonces := append([][8]byte{s.Nonce, past.owner, past.youngest}, pending[:min(len(pending), maxCompared)]...)
+	for _, nonce := range nonces {
 		before := l.Sibling(s, nonce)
 		if !before.past() && !before.pending() {
 			continue

@@ -28,3 +28,30 @@ func TestAGuessMustClearTheStreamsThatAreForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAbandonedGuessesAreClearedHoweverManyTheyAre(t *testing.T) {
+	n, sender := chaintest.New(chaintest.Config{}).Network, quorum.NewSecret([32]byte{1})
+	ledger := stream.Open(n, kv.NewMemory())
+	var outboxes []*stream.Entry
+	for i := range 300 {
+		name := mail.Stream{Sender: sender.Public(), Nonce: [8]byte{6: byte(i >> 8), 7: byte(i)}}
+		m, _ := mail.NewMessage(n, sender, name, mail.Position{}, nil)
+		outbox, err := ledger.Apply(&stream.Update{Stream: name, Messages: []mail.Message{m}}, mail.Position{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		outboxes = append(outboxes, outbox)
+	}
+	guess, other := outboxes[0], outboxes[1].Record()
+	check := func(state string, want bool) {
+		ledger.Set(other.Slot(), other)
+		if _, settled := ledger.Guesses.Drained(guess, 1, guess.Head); settled != want {
+			t.Errorf("with another stream %s, the guess is settled: %v", state, settled)
+		}
+	}
+	check("abandoned", true)
+	other.Certified = other.Head
+	check("certified", false)
+	other.Released = other.Head
+	check("delivered", true)
+}

@@ -19,6 +19,9 @@ type Past struct {
 
 	owner    [8]byte // the nonce of the stream that has had Top
 	runnerUp uint64  // the highest rank of the others
+	// youngest is the nonce of the stream with the latest date, or with none. Boxes are closed by their dates and their
+	// ranks, so the last to go is that one or the owner.
+	youngest [8]byte
 }
 
 // beside returns the highest rank of all the streams but one.
@@ -38,6 +41,12 @@ func (p *Past) join(nonce [8]byte, top mail.SignedRank) {
 	}
 }
 
+// outlasts reports whether one stream is closed no sooner than another, as far as their dates go.
+func outlasts(nonce, other [8]byte) bool {
+	date, others := (&mail.Stream{Nonce: nonce}).Epoch(), (&mail.Stream{Nonce: other}).Epoch()
+	return date == 0 || others != 0 && date >= others
+}
+
 // Code implements the canonical encoding.
 func (p *Past) Code(c *wire.Coder) {
 	c.Uint(&p.Count)
@@ -45,6 +54,7 @@ func (p *Past) Code(c *wire.Coder) {
 	p.Top.Code(c)
 	c.Fixed(p.owner[:])
 	c.Uint(&p.runnerUp)
+	c.Fixed(p.youngest[:])
 }
 
 // past reports whether a box is counted in its pair's Past. A rule is no mail, so no reader would meet it.
@@ -92,6 +102,9 @@ func notePast(store kv.Store, before, after *Entry) {
 	kv.Load(store, key, &past)
 	past.Sum ^= before.share() ^ after.share()
 	past.join(after.Stream.Nonce, after.Top)
+	if after.past() && (past.Count == 0 || outlasts(after.Stream.Nonce, past.youngest)) {
+		past.youngest = after.Stream.Nonce
+	}
 	if after.past() {
 		past.Count++
 	}
@@ -106,7 +119,8 @@ func notePast(store kv.Store, before, after *Entry) {
 }
 
 // RebuildPasts migrates a store whose Pasts lack a field: how far their streams have come in disk format 4, and which
-// has the highest rank in format 7. Up to format 8 they were kept by the signer's key, and not by its Writer.
+// has the highest rank in format 7. Up to format 8 they were kept by the signer's key, and not by its Writer,
+// and did not name the youngest stream.
 func RebuildPasts(store kv.Store) {
 	var boxes []Summary
 	store.Scan(kv.Key(kv.Entries), kv.Beyond(kv.Key(kv.Entries)), func(_, value []byte) bool {

@@ -22,7 +22,13 @@ type sender struct {
 	from    quorum.PublicKey // the identity
 	boxes   int
 	top     mail.SignedRank
-	pending map[address.Address][][8]byte // the nonces, by recipient
+	pending map[address.Address]pendingPair // by recipient
+}
+
+// pendingPair is the outboxes from one sender to one recipient that await receipts.
+type pendingPair struct {
+	nonces    [][8]byte
+	certified int // how many of them have had a certificate
 }
 
 // Bytes is the size of all bodies held.
@@ -48,11 +54,13 @@ func (t *Totals) HasMail(p address.Prefix) bool {
 
 // Pending returns the nonces of the streams between the same two whose outboxes await receipts. They must not be
 // modified.
-func (t *Totals) Pending(s *mail.Stream) [][8]byte {
+func (t *Totals) Pending(s *mail.Stream) [][8]byte { return t.pendingOf(s).nonces }
+
+func (t *Totals) pendingOf(s *mail.Stream) pendingPair {
 	if from := t.senders[s.Writer()]; from != nil {
 		return from.pending[s.Recipient]
 	}
-	return nil
+	return pendingPair{}
 }
 
 // Top returns a sender's highest rank.
@@ -107,18 +115,31 @@ func (t *Totals) noteSender(before, after *Entry) {
 }
 
 func (s *sender) notePending(before, after *Entry) {
-	to, nonce := after.Stream.Recipient, after.Stream.Nonce
-	switch {
-	case before.pending() == after.pending():
-	case after.pending() && s.pending == nil:
-		s.pending = map[address.Address][][8]byte{to: {nonce}}
-	case after.pending():
-		s.pending[to] = append(s.pending[to], nonce)
-	case len(s.pending[to]) > 1:
-		s.pending[to] = slices.DeleteFunc(s.pending[to], func(other [8]byte) bool { return other == nonce })
-	case len(s.pending) > 1:
-		delete(s.pending, to)
-	default:
-		s.pending = nil // most senders are idle
+	was, is := before.pending(), after.pending()
+	if !was && !is {
+		return
 	}
+	to, nonce := after.Stream.Recipient, after.Stream.Nonce
+	pair := s.pending[to]
+	if was && before.Certified.Number > 0 {
+		pair.certified--
+	}
+	if is && after.Certified.Number > 0 {
+		pair.certified++
+	}
+	switch {
+	case !was:
+		pair.nonces = append(pair.nonces, nonce)
+	case !is && len(pair.nonces) > 1:
+		pair.nonces = slices.DeleteFunc(pair.nonces, func(other [8]byte) bool { return other == nonce })
+	case !is:
+		if delete(s.pending, to); len(s.pending) == 0 {
+			s.pending = nil // most senders are idle
+		}
+		return
+	}
+	if s.pending == nil {
+		s.pending = map[address.Address]pendingPair{}
+	}
+	s.pending[to] = pair
 }
