@@ -21,7 +21,7 @@ func guessMutants() []mutant {
 		machines("TestGuess/IsNotClearedByAnother"), "members vote for it",
 	}, {
 		"guesses: a first one is cleared before accepted mail is read", guess,
-		" && !slices.ContainsFunc(pending, certified)", " || slices.ContainsFunc(pending, certified)",
+		".certified == 0", ".certified >= 0",
 		machines("TestAFirstGuessIsNot"), "members vote for it",
 	}, {
 		"guesses: a certificate without its lift clears one", guess,

@@ -1,4 +1,4 @@
-# JQ1. `recv` acknowledges a file that it never saves, if another letter had the same name and content
+# LY1. `recv` acknowledges a file that it never saves, if another letter had the same name and content
 
 State: fixed.
 
