@@ -23,7 +23,8 @@ func (c *Client) Devices(ctx context.Context) (devices []mail.ListedDevice, err 
 // The devices that it replaces are then removed.
 func (c *Client) AddDevice(ctx context.Context, key mail.DeviceKey, name string, replaced ...mail.DeviceKey) error {
 	t := c.newTask()
-	return t.run(ctx, clientcore.AddDevice{Task: &t.Task, Identity: &c.identity, Key: key, Name: name, Replaced: replaced})
+	err := t.run(ctx, clientcore.AddDevice{Task: &t.Task, Identity: &c.identity, Key: key, Name: name, Replaced: replaced})
+	return DeviceKeysOf(c).afterEdit(ctx, t, err)
 }
 
 // RemoveDevice has mail kept for some devices no longer, and ends their reading. Mail that waited only for them is
@@ -34,5 +35,6 @@ func (c *Client) AddDevice(ctx context.Context, key mail.DeviceKey, name string,
 // After the last has gone, mail waits for one that AddDevice adds.
 func (c *Client) RemoveDevice(ctx context.Context, keys ...mail.DeviceKey) error {
 	t := c.newTask()
-	return t.run(ctx, clientcore.RemoveDevices{Task: &t.Task, Identity: &c.identity, Keys: keys})
+	err := t.run(ctx, clientcore.RemoveDevices{Task: &t.Task, Identity: &c.identity, Keys: keys})
+	return DeviceKeysOf(c).afterEdit(ctx, t, err)
 }

@@ -14,6 +14,11 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
+// ErrNotUnlocked ends a letter that its recipient's section has recorded, but that the recipient's devices cannot open
+// until its own key has run DeviceKeys.Unlock. The sending device has been removed meanwhile, or a release without
+// unlocks had saved the letter. It is a mail.ErrConflict too. Do not send the letter again.
+var ErrNotUnlocked = clientcore.ErrNotUnlocked
+
 // LockedError ends a Drain of a device with a key of its own, which has yielded all that it can open.
 // It is an ErrIncomplete. DeviceKeys.Unlock, Discard or Block lets the device go on.
 type LockedError struct {
@@ -61,6 +66,17 @@ func (k DeviceKeys) Grant(ctx context.Context, device Identity, name string) (gr
 	return grant, err
 }
 
+// afterEdit unlocks what has come while another machine was changing the devices too, since its receipts named no lock.
+func (k DeviceKeys) afterEdit(ctx context.Context, t *task, err error) error {
+	if err != nil || !t.MetRivals() {
+		return err
+	}
+	if _, err := k.Unlock(ctx); err != nil {
+		return fmt.Errorf("the devices are changed, but some mail may stay locked until the identity unlocks it: %w", err)
+	}
+	return nil
+}
+
 // Unlock lets the devices open all the mail that waits, and counts its messages. It downloads that mail, and
 // acknowledges none. It leaves out blocked senders. If it fails as Drain does, it has unlocked what it could find.
 func (k DeviceKeys) Unlock(ctx context.Context) (count int, err error) {
@@ -98,7 +114,7 @@ func (k DeviceKeys) Unlock(ctx context.Context) (count int, err error) {
 }
 
 // AwaitUnlocks waits until the devices of this client's recipients can open all that has a receipt. Sending.Delivered
-// waits for that too, so this is needed only for what an earlier client with the same directory has left.
+// waits for that too, so this is needed only for what an earlier release has left in the directory.
 func (k DeviceKeys) AwaitUnlocks(ctx context.Context) error {
 	t := k.c.newTask()
 	return t.run(ctx, clientcore.AwaitUnlocks{Task: &t.Task, Identity: &k.c.identity})
@@ -112,29 +128,18 @@ func (c *Config) decrypt(own secrecy.Private, arrived *clientcore.Arrived) (payl
 	return own.Open(c.Network, &arrived.Message)
 }
 
-// endOnceUnlocked tells those who wait that a letter has ended. The driver's lock is held.
-func (d *driver) endOnceUnlocked(c *Client, s *Sending) {
-	if s.unlock == 0 {
-		close(s.ended)
-		return
-	}
-	if d.locked == nil {
-		d.locked = map[*Client][]*Sending{}
-	}
-	d.locked[c] = append(d.locked[c], s)
-}
-
-func (d *driver) unlocked(r *clientcore.Unlocked) {
-	c := r.Identity.Owner.(*Client)
-	left := slices.DeleteFunc(d.locked[c], func(l *Sending) bool {
-		done := l.unlock <= r.Unlock && l.delivery.Message.Stream.Recipient == r.Recipient
-		if done {
-			close(l.ended)
+// noteLocked fails the letters of a stream that have some messages, which their recipient's devices cannot open.
+// A file goes on, so that the recipient's own key can unlock all of it.
+func (o *outgoing) noteLocked(covered []*Sending, numbers []uint64) {
+	for _, s := range covered {
+		_, locked := slices.BinarySearch(numbers, s.current.Position.Number)
+		if p := s.post; p != nil {
+			p.locked = p.locked || locked
+			locked = p.locked && s == p.sending
 		}
-		return done
-	})
-	if delete(d.locked, c); len(left) > 0 {
-		d.locked[c] = left
+		if locked {
+			s.err = ErrNotUnlocked
+		}
 	}
 }
 

@@ -87,6 +87,7 @@ type post struct {
 
 	copy    *fileCopy
 	sending *Sending // that the application holds, and that stands in the queue for the last part
+	locked  bool     // the recipient's devices cannot open some part
 	transfer
 }
 

@@ -22,11 +22,10 @@ And what is not:
 - **A machine that ever had the identity's key cannot be shut out.** That key is never checked against a list, which is also why other identities are unchanged.
 - A hostile member can hand over earlier mail, and what the device sent before may still arrive.
 - A member that lacks the list still tells the device who has written, and how much. Only mail waits for a round.
-- A rescue or a restore of most of a section can lose the list. The next list removes all that it lacks, since its number is the time.
+- A rescue or a restore of most of a section can lose the list ([AD3](bugs/AD3.md)). The next list removes all that it lacks, since its number is the time.
 - A sender that never fetches its receipt leaves a locked letter. That holds up its later mail, and makes drains incomplete, until the identity's key unlocks it or a device discards it. Any stranger can do this.
 - A device has no dead list, so a job that keeps failing holds up its group ([TH1](bugs/TH1.md)).
 - A confirmation needs no quorum. A removed device cannot send one, but one that it hands over in another way verifies.
-- An unlock by the identity's key gives the listed devices X25519 of that key with any point that a sender chooses. So derive no secret from that exchange.
 - Each device is a sender of its own for ranks, so two devices' mail has no order.
 - What a removed device has put in an outbox stays there, uncertified, as a refuted guess does.
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternet/lanternet/client"
+	"github.com/lanternet/lanternet/internal/patience"
 	"github.com/lanternet/lanternet/mail"
 )
 
@@ -64,12 +65,12 @@ func (a *app) devicesCommand() *cobra.Command {
 	f.TextVar(&d.joined, "join", mail.Grant{}, "have this key act for the identity that has given it this `grant`")
 	f.BoolVar(&d.unlock, "unlock", false, "let the devices that have keys of their own open all the mail that waits")
 	f.StringVar(&d.name, "name", "", "what to call the device that is added; the identity's section can read it")
-	f.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for the section")
+	f.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for the section without progress")
 	cmd.ValidArgsFunction = d.completeName
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()
-		ctx, cancel := context.WithTimeout(ctx, d.timeout)
+		ctx, cancel := patience.WithTimeout(ctx, d.timeout)
 		defer cancel()
 		return d.run(ctx, append(args, ownName)[0])
 	}

@@ -77,7 +77,7 @@ func (v *keyView) recoverReceipt(ctx context.Context, key string) error {
 	asking, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
 	delivery, none := v.client.ReceiptFrom(asking, v.streamOf(&e), e.Place.Position.Number)
-	if none != nil {
+	if none != nil || !delivery.Receipt.Attestation.Lock.IsZero() { // only a post that repeats the letter can unlock it
 		return context.Cause(ctx)
 	}
 	if err := v.reread(ctx); err != nil { // a copy that runs may have gone on

@@ -72,6 +72,7 @@ func TestLive(t *testing.T) {
 			"a device's leases":         aDevicesGatewayBuriesNothing,
 			"a device's queue":          aDevicesQueueBuriesNothing,
 			"jobs from two devices":     aJobOutlastsAnotherDevicesLaterOne,
+			"no key for a letter":       aLetterWithoutItsSecretIsNotDelivered,
 			"locked mail":               lockedMailWaitsForItsKey,
 			"devices at once":           devicesAtOnce,
 			"flooded mailbox":           floodedMailbox,
@@ -102,6 +103,7 @@ func TestLive(t *testing.T) {
 	inTurn("killed with small mailboxes", func(l *live) { killedGatewaysAndNodes(l, true, fewKeys) })
 	inTurn("killed forwarder", killedForwarder)
 	inTurn("devices come and go", devicesComeAndGo)
+	inTurn("unlocks after an outage", unlocksAfterAnOutage)
 	// The last two mostly wait for timeouts, so the tests with networks of their own use that time.
 	var beside sync.WaitGroup
 	defer beside.Wait()

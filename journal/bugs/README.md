@@ -14,6 +14,9 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [LO74](LO74.md): A gateway sends a key again if a restore takes it from the key log, and the state is lost before the gateway next writes or starts. (`TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages`)
 - [GS1](GS1.md): A gateway's receipt stops being proof if it gets no stamp for five hours, and over 1,024 messages follow it. (`TestAReceiptIsBridgedToTheEndOfItsStream`)
 - [WA54](WA54.md): A copy of a gateway denies an answer that the original's program took while the key log was out of reach. (`TestAnAcknowledgementWaitsForItsMark`)
+- [LX11](LX11.md): A letter that is accepted in an outage stays locked for devices with their own keys until its sender returns. (`TestALetterThatIsAcceptedInAnOutageIsOpenWithoutItsSender`)
+- [AD3](AD3.md): A restore of a section lets a removed device back in, until a Go client that has seen the removal starts. (`TestARestoreUndoesNoRemoval`)
+- [WX15](WX15.md): If two machines change devices at once and both stop halfway, mail is delivered that no device can open until `devices --unlock`. (`TestALetterIsOpenThoughRivalChangesAreLeftUnfinished`)
 
 ## Limits that can lose mail or answer wrongly
 
@@ -44,6 +47,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [US1](US1.md): A client that is put back to a backup in the middle of a file can wait for good, if its section holds later parts that it never delivers. The file stays saved, and later mail to that recipient waits behind it. (`TestARestoredFileDoesNotWaitForItsReader`)
+- [GX13](GX13.md): Once 16 removed devices have read a waiting letter, a device's flush waits until the other devices have read it. (`TestMailLeavesThoughRemovedDevicesFillItsCursors`)
 
 ## A node stays down or out
 

@@ -19,7 +19,7 @@ export { type Network, parseNetwork } from "./network.js";
 export { RollbackError } from "./rollback.js";
 export { type Delivery, type SendOptions } from "./outbox.js";
 export type { Records, SentQuery, SentRecord } from "./records.js";
-export { NotSavedError, WithdrawnError } from "./saved.js";
+export { NotSavedError, NotUnlockedError, WithdrawnError } from "./saved.js";
 export type { Keep } from "./sent.js";
 export { Revision } from "./revision.js";
 export { browserLock, memoryStore, type Store } from "./store.js";

@@ -119,3 +119,12 @@ export async function persist(around: Section["around"], write: () => Promise<vo
     }
   }
 }
+
+/** Ends a letter that its recipient's section has recorded, and whose key the sender cannot give. Do not send it again. */
+export class NotUnlockedError extends Error {
+  override name = "NotUnlockedError";
+
+  constructor() {
+    super("its recipient's section has it, but that identity's devices can open it only after `lanternet devices --unlock`");
+  }
+}

@@ -4,7 +4,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { RefusedError } from "./api.js";
 import { encapsulatedIn, type Identity, locker } from "./identity.js";
-import { newSalt, Outbox, type Unlocking } from "./outbox.js";
+import { newSalt, Outbox } from "./outbox.js";
 import { backOff } from "./patience.js";
 import type { Noted } from "./saved.js";
 import type { Section } from "./section.js";
@@ -20,7 +20,7 @@ type Owed = Decoded<typeof Owed>;
 /** Sends the unlocks that an identity owes. Each is in the store until it has a receipt. A second copy does no harm. */
 export class Unlocker {
   private readonly outboxes = new Map<Hex, Outbox>();
-  private readonly running = new Set<Promise<void>>();
+  private readonly running = new Set<Promise<unknown>>();
 
   constructor(private readonly section: Section, private readonly window: Window, private readonly identity: Identity) {}
 
@@ -28,33 +28,33 @@ export class Unlocker {
     for (const record of recordsOf(records, "unlock")) this.owe(decode(Owed, record), true);
   }
 
-  /** Is for consecutive messages that a verified receipt covers, which names a lock. */
-  unlock(lock: Lock, messages: Noted[]): Unlocking {
-    const [{ stream }, all] = [messages[0]!, [] as Unlocking[]];
+  /** Is for consecutive messages that a verified receipt covers, which names a lock. It resolves as `owe` does. */
+  async unlock(lock: Lock, messages: Noted[]): Promise<boolean> {
+    const [{ stream }, all] = [messages[0]!, [] as Promise<boolean>[]];
     const genuine = isLockOf(this.section.around.network.id, lock, stream.recipient);
     for (let at = 0; genuine && at < messages.length; at += maxSecrets) {
       const some = messages.slice(at, at + maxSecrets);
       const secrets = some.flatMap(({ payload, secret }) => (secret ? [{ enc: encapsulatedIn(payload)!, value: secret }] : []));
       if (secrets.length > 0) all.push(this.owe({ lock, unlock: { stream, last: some.at(-1)!.after.number + 1n, shared: false, secrets } }));
     }
-    return { saved: Promise.all(all.map(({ saved }) => saved)), ended: Promise.all(all.map(({ ended }) => ended)) };
+    return (await Promise.all(all)).every(Boolean);
   }
 
-  owe(owed: Owed, stored = false): Unlocking {
+  /** Resolves with whether an unlock has its receipt. It has none if the device is removed, or the client closed. */
+  owe(owed: Owed, stored = false): Promise<boolean> {
     const { store, closed, onTrouble } = this.section.around;
     const record = encode(Owed, owed);
-    const name = `unlock-${hash(record)}`;
-    const saved = stored ? Promise.resolve() : store.put(name, record);
+    const [name, warn] = [`unlock-${hash(record)}`, (error: unknown) => void (closed.aborted || onTrouble(error))];
+    const saved = stored ? undefined : store.put(name, record).catch(warn);
     const ended = Promise.allSettled([saved, this.deliver(owed)])
-      .then(([, { status }]) => (status === "fulfilled" ? store.delete(name) : undefined))
-      .catch((error) => void (closed.aborted || onTrouble(error)))
+      .then(([, sent]) => sent.status === "fulfilled" && store.delete(name).catch(warn).then(() => sent.value))
       .finally(() => this.running.delete(ended));
     this.running.add(ended);
-    return { saved, ended };
+    return ended;
   }
 
   /** Fails only once the client is closed. */
-  private async deliver({ lock, unlock }: Owed): Promise<void> {
+  private async deliver({ lock, unlock }: Owed): Promise<boolean> {
     const { network, closed, onTrouble } = this.section.around;
     const seal = await locker(network.id, lock.key, encode(Unlock, unlock)).catch(() => undefined); // its order is small
     for (let failures = 0; seal; failures++) {
@@ -62,14 +62,16 @@ export class Unlocker {
       try {
         const sealer: typeof seal = async (place) => concatBytes(hex.decode(lock.key), await seal(place));
         const posted = { salt: newSalt(), seed: undefined, sealer };
-        return void (await this.outboxTo(unlock.stream.recipient).send(lock.identity, new Uint8Array(), {}, posted));
+        await this.outboxTo(unlock.stream.recipient).send(lock.identity, new Uint8Array(), {}, posted);
+        break;
       } catch (error) {
         closed.throwIfAborted();
         onTrouble(error);
-        if (error instanceof RefusedError && ["removed", "signature"].includes(error.reason)) return;
+        if (error instanceof RefusedError && ["removed", "signature"].includes(error.reason)) return false;
         await backOff(failures, closed);
       }
     }
+    return true;
   }
 
   private outboxTo(recipient: Hex): Outbox {

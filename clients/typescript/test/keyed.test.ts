@@ -160,6 +160,17 @@ describe("beside devices that have keys of their own", { timeout: 600_000 }, () 
     assert.deepEqual([got, (await drain(device)).map(text), await device.missed()], [["open"], ["open"], 1]);
   });
 
+  test("a letter that was saved without its secret is not called delivered", async (t) => {
+    const [firm, partner, store] = [await firmWith("g", "g1"), new Identity(), memoryStore()];
+    const first = await open(t, partner, { store });
+    const payload = `LNT\x01${"x".repeat(60)}`;
+    await new Promise<void>((onSaved) => void first.send(firm.toString(), payload, { onSaved, raw: true }).catch(() => {}));
+    await first.close();
+    const second = await open(t, partner, { store });
+    await assert.rejects(second.flush(), { name: "NotUnlockedError" });
+    assert.deepEqual((await second.records.list()).records.map(({ state }) => state), ["unknown"]);
+  });
+
   test("a discard leaves the identity's unlocks, and a device reads behind its own cursor with a new store", async (t) => {
     const [firm, partner] = [await firmWith("f", "f1"), await open(t, new Identity())];
     await partner.send(firm.toString(), "kept");

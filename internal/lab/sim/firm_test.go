@@ -19,15 +19,47 @@ type office struct {
 	*firm
 }
 
+// newOffice has the firm in one section, and its partners in another.
 func newOffice(t *testing.T, seed uint64) office {
 	t.Parallel()
-	us := fewUsers(seed, 0)
-	o := office{t, &firm{w: us.w, dice: us.dice}}
-	o.owner = o.newParty("owner", mail.Grant{}, o.newSecret())
+	w := New(Setup{
+		Seed: seed, Params: Small(), Sections: []Section{{Prefix("0"), 5}, {Prefix("1"), 5}}, Anchors: 1,
+		Latency: 50 * time.Millisecond, Sync: 2 * time.Millisecond, Resend: true, Options: Options{Ranked: true},
+	})
+	o := office{t, &firm{w: w, dice: newDice(seed, 8)}}
+	o.owner = o.newParty("owner", mail.Grant{}, o.secretUnder("0"))
 	for i := range 2 {
-		o.partners = append(o.partners, o.newParty(fmt.Sprint("partner", i), mail.Grant{}, o.newSecret()))
+		o.partners = append(o.partners, o.newParty(fmt.Sprint("partner", i), mail.Grant{}, o.secretUnder("1")))
 	}
 	return o
+}
+
+func (o office) secretUnder(prefix string) *quorum.Secret {
+	for {
+		if secret := o.newSecret(); Prefix(prefix).Contains(mail.AddressOf(secret.Public())) {
+			return secret
+		}
+	}
+}
+
+// watch shows a test some results of a party's present run.
+func watch[R clientcore.Result](p *party, hear func(R)) {
+	keep := p.keep
+	p.keep = func(effects *clientcore.Effects) {
+		keep(effects)
+		for _, result := range effects.Results {
+			if r, ok := result.(R); ok {
+				hear(r)
+			}
+		}
+	}
+}
+
+// postAndLeave has a party write, and stop for good once it is told that its letter is accepted.
+func (o office) postAndLeave(p *party) {
+	watch(p, func(clientcore.Accepted) { p.away = true })
+	p.write(o.owner)
+	o.await("the acceptance", time.Minute, func() bool { return p.away })
 }
 
 func (o office) newSecret() *quorum.Secret { return quorum.NewSecret(o.dice.seed()) }
@@ -150,7 +182,7 @@ func TestSeedsOfUnlocks(t *testing.T) {
 					o.w.after(time.Duration(i)*30*time.Millisecond, func() { from.write(o.owner) })
 				}
 				o.w.Run(o.dice.between(0, time.Second))
-				switch partner := pick(o.dice, o.partners[:2]); o.dice.IntN(5) {
+				switch partner := pick(o.dice, o.partners[:2]); o.dice.IntN(6) {
 				case 0, 1:
 					o.discard(partner)
 				case 2:
@@ -158,6 +190,8 @@ func TestSeedsOfUnlocks(t *testing.T) {
 				case 3:
 					partner.restart()
 				case 4:
+					o.postAndLeave(o.newParty("visitor", mail.Grant{}, o.newSecret()))
+				case 5:
 					o.dismiss(device)
 					device = o.admit(pick(o.dice, []*quorum.Secret{device.secret, o.newSecret()}))()
 				}

@@ -95,7 +95,7 @@ func (e deviceEditor) fetchRules(then func([]mail.DeviceRule)) {
 }
 
 func (e deviceEditor) fetchListing(then func(listing)) {
-	e.agreeOn(call.List{Devices: true}, func(agreed listing) {
+	keyKeeper(e).fetch(func(agreed listing) {
 		if in := e.identity.inbox; in != nil && in.locks != nil {
 			in.locks.takeLists(agreed.keyLists())
 		}

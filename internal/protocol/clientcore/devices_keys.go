@@ -95,19 +95,43 @@ func (c keyChange) of(devices []mail.KeyedDevice, number uint32) []mail.KeyedDev
 // keyEditor signs an identity's lists of keys.
 type keyEditor struct{ deviceEditor }
 
-// publish goes on once a list with a change has its receipt, and no rival has undone that change.
-//
-// A list's number is the time, unless a clock has gone back. So a list removes all earlier devices that it lacks, even
-// if the section has lost their lists.
+// publish goes on once a list with a change has its receipt, no rival has undone that change, and the list has shut out
+// no device that a rival has added.
 func (e keyEditor) publish(change keyChange, then func(mail.KeyLists)) {
+	(&keyEdit{keyEditor: e, change: change, then: then}).try()
+}
+
+// keyEdit is one change, through all its tries.
+type keyEdit struct {
+	keyEditor
+	change keyChange
+	then   func(mail.KeyLists)
+	// tried has the locks of its lists. A further try takes no devices from those, and makes the change again. So a
+	// device comes back only if this edit has removed it unasked, and no other list lacks it.
+	tried []mail.Lock
+}
+
+// others returns the lists of a listing that are not this edit's, the latest first.
+func (e *keyEdit) others(agreed listing) mail.KeyLists {
+	return slices.DeleteFunc(agreed.keyLists(), func(l *mail.KeyList) bool { return slices.Contains(e.tried, l.Lock) })
+}
+
+// try signs a list. Its number is the time, unless a clock has gone back. So a list removes all earlier devices that it
+// lacks, even if the section has lost their lists.
+func (e *keyEdit) try() {
 	e.fetchListing(func(before listing) {
-		n, lists := e.m.network, before.keyLists()
+		n, lists, present := e.m.network, before.keyLists(), e.others(before).Devices()
+		if e.isMade(lists) {
+			e.then(lists)
+			return
+		}
+		e.task.rivals = e.task.rivals || !hasLock(lists) || len(e.tried) > 0
 		number := uint32(min(max(e.m.now.Sub(n.Founded)/time.Second, 1), 1<<31))
 		if len(lists) > 0 {
 			number = max(number, lists[0].Number+1)
 		}
-		devices := change.of(lists.Devices(), number)
-		if added := len(devices) - len(lists.Devices()); added > 0 && e.isFull(before) {
+		devices := e.change.of(slices.Clone(present), number)
+		if len(devices) > len(present) && e.isFull(before, devices) {
 			e.end(errDevicesFull)
 			return
 		}
@@ -116,20 +140,36 @@ func (e keyEditor) publish(change keyChange, then func(mail.KeyLists)) {
 			e.end(fmt.Errorf("%w: the device: %w", ErrDeviceEdit, err))
 			return
 		}
-		e.sendRule(wire.Encode(list), func() { e.review(change, list, before, then) })
+		e.tried = append(e.tried, list.Lock)
+		e.sendRule(wire.Encode(list), func() { e.review(list, before) })
 	})
 }
 
-func (e keyEditor) isFull(agreed listing) bool {
-	return len(e.listOf(agreed.deviceRules()...).Devices) >= mail.MaxDevices
+// isMade reports whether a grant needs no list, which would cost the devices their oldest lock. A list that stands
+// alone, though it follows another, has had its receipt.
+func (e *keyEdit) isMade(lists mail.KeyLists) bool {
+	settled := len(e.tried) == 0 && len(lists) == 1 && len(lists[0].Salts) > 1
+	return settled && e.change.add != nil && indexOfKey(lists.Devices(), e.change.add.Key) >= 0
+}
+
+// isFull reports whether some devices with keys of their own are too many beside the others.
+func (e keyEditor) isFull(agreed listing, keyed []mail.KeyedDevice) bool {
+	others := slices.DeleteFunc(e.listOf(agreed.deviceRules()...).Devices, func(d mail.ListedDevice) bool { return d.OwnKey })
+	return len(others)+len(keyed) > mail.MaxDevices
 }
 
 // review drops the lists that a new one has taken in, or tries again if another client has signed one meanwhile.
-func (e keyEditor) review(change keyChange, own *mail.KeyList, before listing, then func(mail.KeyLists)) {
+func (e *keyEdit) review(own *mail.KeyList, before listing) {
 	e.fetchListing(func(after listing) {
-		lists := append(after.keyLists(), own).Latest()
-		if devices := lists.Devices(); !hasLock(lists) || !slices.Equal(change.of(lists.Devices(), 0), devices) {
-			e.m.steps.after(e.task, e.m.upTo(relistPause), func() { e.publish(change, then) })
+		others := e.others(after)
+		lists := append(slices.Clone(others), own).Latest()
+		devices := lists.Devices()
+		undone := !slices.Equal(e.change.of(lists.Devices(), 0), devices)
+		shutOut := slices.ContainsFunc(e.change.of(others.Devices(), 0), func(d mail.KeyedDevice) bool {
+			return indexOfKey(devices, d.Key) < 0
+		})
+		if !hasLock(lists) || undone || shutOut {
+			e.m.steps.after(e.task, e.m.upTo(relistPause), e.try)
 			return
 		}
 		takenIn := map[mail.Stream]bool{}
@@ -137,9 +177,9 @@ func (e keyEditor) review(change keyChange, own *mail.KeyList, before listing, t
 			takenIn[entry.stream] = entry.keys != "" && unread.Messages > 0
 		}
 		if len(before.keyLists()) == 0 {
-			then(lists)
+			e.then(lists)
 			return
 		}
-		e.drop(call.List{Devices: true}, func(u *call.Unread) bool { return takenIn[u.Stream] }, func() { then(lists) })
+		e.drop(call.List{Devices: true}, func(u *call.Unread) bool { return takenIn[u.Stream] }, func() { e.then(lists) })
 	})
 }

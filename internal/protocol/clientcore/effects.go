@@ -78,8 +78,8 @@ type Delivered struct {
 	Cost        Cost
 	// Beyond are the content hashes of the attested messages that follow the stream's own, if another copy of the sender has signed any.
 	Beyond []quorum.Hash
-	// Unlock is 0, or names the Unlocked after which the recipient's devices can open the messages.
-	Unlock uint64
+	// Locked are the numbers of those messages that end with ErrNotUnlocked. The recipient's devices can open all others.
+	Locked []uint64
 }
 
 // Refused says that more than a third of the section refuses a stream's next message, for a reason that may pass.

@@ -78,7 +78,9 @@ func (s *Stream) passParts(receipt *mail.Attestation) bool {
 		if receipt.Lift.Number > 0 {
 			s.guessing = hasLifted
 		}
-		oweUnlocks(s.m, s, receipt, count)
+		if s.asksForUnlock(receipt) { // the file's last part waits for these too
+			s.oweUnlocks(receipt.Lock, s.queue[:count])
+		}
 		s.goOnAfter(count)
 		s.m.report(Passed{s, count})
 	}

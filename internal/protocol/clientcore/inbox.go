@@ -355,7 +355,7 @@ func (in *inbox) ackOne(stream mail.Stream, position mail.Position) {
 	in.saveCursor(stream)
 	in.saveTrail(stream)
 	in.tellSoon(stream)
-	in.locks.acknowledged(stream, nil)
+	in.locks.acknowledged(stream)
 }
 
 // ackAgain is for a letter that is served though the device's cursor in the section has passed it. Members drop mail

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/call"
+	"github.com/lanternet/lanternet/internal/wire"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -30,7 +31,16 @@ type entry struct {
 	sender      quorum.PublicKey
 	rule, block bool
 	device      mail.DeviceRule // if it is about a device instead
-	keys        string          // the payload, if it is a mail.KeyList
+	keys        string          // the encoded message, if it is a mail.KeyList
+}
+
+// keyRule returns the message of an entry that has keys.
+func (e entry) keyRule() *mail.Message {
+	m := new(mail.Message)
+	if err := wire.Decode([]byte(e.keys), m); err != nil {
+		panic(err)
+	}
+	return m
 }
 
 // listing is what one member says that a mailbox holds.
@@ -96,7 +106,7 @@ func (l listing) addPage(n *chain.Network, page []call.Unread) {
 		} else if rule, ok := mail.ParseDeviceRule(payload); ok && unread.Stream.Grant.IsZero() {
 			e.device = rule
 		} else if payload != nil && mail.ParseKeyList(unread.Rule) != nil {
-			e.keys = string(payload)
+			e.keys = string(wire.Encode(unread.Rule))
 		}
 		l.add(e, unread.Messages, unread.Bytes)
 	}
@@ -163,7 +173,7 @@ func (l listing) deviceRules() (rules []mail.DeviceRule) {
 func (l listing) keyLists() (lists mail.KeyLists) {
 	for e, unread := range l {
 		if e.keys != "" && unread.Messages > 0 {
-			lists = append(lists, mail.ParseKeyList(&mail.Message{Payload: []byte(e.keys)}))
+			lists = append(lists, mail.ParseKeyList(e.keyRule()))
 		}
 	}
 	return lists.Latest()

@@ -23,14 +23,6 @@ type ruleSending struct {
 // sendRule goes on once a rule has its receipt.
 func (b mailbox) sendRule(payload []byte, then func()) {
 	m, secret := b.m, b.identity.Secret
-	r := &ruleSending{identity: b.identity.aside()}
-	r.task, r.then = b.task.subtask(), func(err error) {
-		if m.end(&r.task.scope); err != nil {
-			b.end(err)
-		} else {
-			then()
-		}
-	}
 	name, salt := b.identity.streamTo(b.identity.address()), m.fresh()
 	binary.BigEndian.PutUint64(name.Nonce[:], m.fresh())
 	copy(name.Nonce[:], mail.RuleNonce)
@@ -39,9 +31,26 @@ func (b mailbox) sendRule(payload []byte, then func()) {
 		position := message.Sign(m.network, secret)
 		return Signed{Message: message, Position: position}
 	}
-	r.stream = m.NewStream(&r.identity, name)
+	b.sendSigned(sign(name, mail.Position{}), sign, func(err error) {
+		if err != nil {
+			b.end(err)
+		} else {
+			then()
+		}
+	})
+}
+
+// sendSigned goes on once a rule's message has its receipt, or with the reason why it can get none.
+func (b mailbox) sendSigned(rule Signed, rewrite Rewrite, then func(error)) {
+	m := b.m
+	r := &ruleSending{identity: b.identity.aside()}
+	r.task, r.then = b.task.subtask(), func(err error) {
+		m.end(&r.task.scope)
+		then(err)
+	}
+	r.stream = m.NewStream(&r.identity, rule.Message.Stream)
 	r.stream.Owner, m.ruleSendings = r, append(m.ruleSendings, r)
-	r.stream.submit(sign(name, mail.Position{}), sign)
+	r.stream.submit(rule, rewrite)
 }
 
 // fresh draws a number, and mixes in the time, since a machine that is put back to a snapshot draws the same again.

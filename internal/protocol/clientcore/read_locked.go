@@ -126,13 +126,11 @@ func stirLocked(r *reader) {
 }
 
 // stirFor follows a message that has come in a stream that Unlocks. The unlock is nil if that opens nothing.
-func (h *locked) stirFor(name mail.Stream, unlock *secrecy.Unlock) {
+func (h *locked) stirFor(unlock *secrecy.Unlock) {
 	if unlock != nil {
 		h.stirred = append(h.stirred, unlock.Stream.Writer())
 	}
-	if h.r.locks != nil && len(h.r.locks.unacked[name]) > 0 {
-		h.pollSoon()
-	}
+	h.pollSoon()
 }
 
 // next yields the first letter of a line that has been stirred, or else leaves that line.
@@ -161,16 +159,13 @@ func (h *locked) next() {
 	}
 }
 
+// pollSoon keeps asking while a letter or an unlock waits. Any unlock that waits may hide one whose letters have gone.
 func (h *locked) pollSoon() {
-	if r := h.r; !h.poll.Running() {
-		r.m.set(&h.poll, &r.life, r.m.jitter(lockedPoll), func() {
-			h.recall(h.doubtful(), func() {
-				if len(h.doubtful()) > 0 {
-					h.pollSoon()
-				}
-			})
-		})
+	r := h.r
+	if r.locks == nil || len(h.to)+len(r.locks.needed) == 0 || h.poll.Running() {
+		return
 	}
+	r.m.set(&h.poll, &r.life, r.m.jitter(lockedPoll), func() { h.recall(h.doubtful(), h.pollSoon) })
 }
 
 // doubtful returns the streams that may have left the mailbox, though the device still waits for some of their mail.
@@ -193,8 +188,9 @@ func (h *locked) recall(left []mail.Stream, then func()) {
 		for i, name := range streams {
 			recalled[name] = uint64(acked[i])
 		}
+		maps.Copy(r.locks.recalled, recalled)
 		for _, name := range streams {
-			r.locks.acknowledged(name, recalled)
+			r.locks.acknowledged(name)
 		}
 		for _, line := range h.lines {
 			if first := &line.letters[0]; first.Position.Number <= recalled[first.Message.Stream] {

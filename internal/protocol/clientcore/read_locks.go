@@ -3,7 +3,6 @@ package clientcore
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,11 +15,12 @@ import (
 
 // locks is what such a device has learnt from its lists and its unlocks.
 type locks struct {
-	in      *inbox
-	ring    secrecy.Ring
-	secrets map[secretName]heldSecret
-	unacked map[mail.Stream][]takenUnlock // by the stream that has brought them, in order
-	needed  map[mail.Stream][]mail.Stream // those streams, by the stream that their first unlock opens
+	in       *inbox
+	ring     secrecy.Ring
+	secrets  map[secretName]heldSecret
+	unacked  map[mail.Stream][]takenUnlock // by the stream that has brought them, in order
+	needed   map[mail.Stream][]mail.Stream // those streams, by the stream that their first unlock opens
+	recalled map[mail.Stream]uint64        // how far a quorum has said that the device is done with some streams
 
 	// An unlock whose lock the ring lacks waits for one fetching of the lists that begins after it has come. These say
 	// up to which number each stream's unlocks wait for the next fetching, and have had theirs.
@@ -57,7 +57,7 @@ func newLocks(in *inbox) *locks {
 	return &locks{
 		in: in, ring: secrecy.Ring{}, secrets: map[secretName]heldSecret{},
 		unacked: map[mail.Stream][]takenUnlock{}, needed: map[mail.Stream][]mail.Stream{},
-		unsettled: map[mail.Stream]uint64{}, settled: map[mail.Stream]uint64{},
+		unsettled: map[mail.Stream]uint64{}, settled: map[mail.Stream]uint64{}, recalled: map[mail.Stream]uint64{},
 	}
 }
 
@@ -142,7 +142,7 @@ func takeUnlock(in *inbox, letter *Signed) *secrecy.Unlock {
 		}
 	}
 	if l.unacked[name] = append(l.unacked[name], takenUnlock{letter.Position, unlock}); len(l.unacked[name]) == 1 {
-		l.release(name, nil)
+		l.release(name)
 	}
 	return unlock
 }
@@ -155,36 +155,36 @@ func ackUnlock(in *inbox, name mail.Stream, position mail.Position) {
 
 // isSpent reports whether the device is done with each letter of an unlock, under some name of their stream.
 // The letters in the gap before a sequel are not done with, since they may return.
-func (l *locks) isSpent(u *secrecy.Unlock, recalled map[mail.Stream]uint64) bool {
+func (l *locks) isSpent(u *secrecy.Unlock) bool {
 	names := append([]mail.Stream{u.Stream}, l.in.sequels[u.Stream]...)
 	slices.SortFunc(names, func(a, b mail.Stream) int { return cmp.Compare(a.Base.Number, b.Base.Number) })
 	reached := beyond(u.Last, uint64(len(u.Secrets)))
 	for _, name := range names {
 		if name.Base.Number <= reached {
-			reached = max(reached, name.Base.Number+max(l.in.cursors[name].done().Number, recalled[name]))
+			reached = max(reached, name.Base.Number+max(l.in.cursors[name].done().Number, l.recalled[name]))
 		}
 	}
 	return reached >= u.Last
 }
 
-// acknowledged follows the device's acknowledgement of a stream. A quorum may have said that some others are done with.
-func (l *locks) acknowledged(name mail.Stream, recalled map[mail.Stream]uint64) {
+// acknowledged follows the device's acknowledgement of a stream, or a quorum's word of that.
+func (l *locks) acknowledged(name mail.Stream) {
 	if l == nil || name.Unlocks {
 		return
 	}
 	waiting := l.needed[name.Original()]
 	delete(l.needed, name.Original())
 	for _, unlocks := range waiting {
-		l.release(unlocks, recalled)
+		l.release(unlocks)
 	}
 }
 
 // release acknowledges the first unlocks of a stream, as far as they are needed no longer.
-func (l *locks) release(name mail.Stream, recalled map[mail.Stream]uint64) {
+func (l *locks) release(name mail.Stream) {
 	for len(l.unacked[name]) > 0 {
 		first := l.unacked[name][0]
 		if u := first.Unlock; u != nil {
-			if !l.isSpent(u, recalled) {
+			if !l.isSpent(u) {
 				l.needed[u.Stream] = append(l.needed[u.Stream], name)
 				return
 			}
@@ -201,11 +201,13 @@ func (l *locks) release(name mail.Stream, recalled map[mail.Stream]uint64) {
 // unmet returns the streams whose letters some unlock waits for, and that the device has not had so far. Those letters
 // may have left the mailbox.
 func (l *locks) unmet() (streams []mail.Stream) {
-	for _, opened := range slices.SortedFunc(maps.Keys(l.needed), compareStreams) {
-		awaits := func(name mail.Stream) bool { return l.unacked[name][0].Last > l.in.cursors[opened].yielded.Number }
-		if slices.ContainsFunc(l.needed[opened], awaits) {
-			streams = append(append(streams, opened), l.in.sequels[opened]...)
+	for _, taken := range l.unacked {
+		for _, u := range taken {
+			if u.Unlock != nil && u.Last > max(l.in.cursors[u.Stream].yielded.Number, l.recalled[u.Stream]) {
+				streams = append(append(streams, u.Stream), l.in.sequels[u.Stream]...)
+			}
 		}
 	}
-	return streams
+	slices.SortFunc(streams, compareStreams)
+	return slices.Compact(streams)
 }

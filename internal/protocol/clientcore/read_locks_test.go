@@ -59,7 +59,7 @@ func TestAnUnlockOutlastsTheGapOfItsLetters(t *testing.T) {
 	sequel.Base.Number = 6
 	spent := func(done, first, last uint64) bool {
 		l := restoredDevice(t, cursorRecord(original, done), cursorRecord(sequel, 1)).locks
-		return l.isSpent(&secrecy.Unlock{Stream: original, Last: last, Secrets: make([]secrecy.Secret, last-first+1)}, nil)
+		return l.isSpent(&secrecy.Unlock{Stream: original, Last: last, Secrets: make([]secrecy.Secret, last-first+1)})
 	}
 	got := []bool{spent(3, 1, 3), spent(3, 4, 6), spent(3, 6, 7), spent(3, 7, 7), spent(6, 4, 7), spent(6, 7, 8)}
 	if !slices.Equal(got, []bool{true, false, false, true, true, false}) {

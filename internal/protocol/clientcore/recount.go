@@ -51,17 +51,21 @@ func (s *Stream) restart() {
 	s.m.sender.changed(s)
 }
 
+// arrived counts the first queued messages that a recount has in their places. It must reach beyond the delivered ones.
+func (s *Stream) arrived(r *recount) (count int) {
+	positions := r.positions[s.delivered.Number-r.after.Number:]
+	for count < min(len(s.queue), len(positions)) && s.queue[count].Position == positions[count] {
+		count++
+	}
+	return count
+}
+
 // recounted takes in a verified receipt for a position that is not the stream's own.
 func (s *Stream) recounted(v *verified) {
 	a, skipped := &v.answer.Attestation, s.delivered.Number-v.recount.after.Number
-	positions, arrived := v.recount.positions[skipped:], 0
-	for arrived < min(len(s.queue), len(positions)) && s.queue[arrived].Position == positions[arrived] {
-		arrived++
-	}
-	if arrived > 0 {
-		unlock := oweUnlocks(s.m, s, a, arrived)
+	if arrived := s.arrived(v.recount); arrived > 0 {
 		s.goOnAfter(arrived)
-		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:], unlock})
+		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:], v.locked})
 	}
 	if len(s.queue) == 0 && s.midFile() {
 		return

@@ -48,7 +48,8 @@ func restoreGivenUp(streams []*Stream, saved []Record) {
 
 // Resumable reports whether a restored stream is worth a Resume.
 func (s *Stream) Resumable(now time.Time) bool {
-	return s.givenUp && s.name.Epoch() > 0 && s.name.Writable(s.m.network, now)
+	own := s.givenUp && s.name.Grant == s.identity.Grant // a device may have been granted again
+	return own && s.name.Epoch() > 0 && s.name.Writable(s.m.network, now)
 }
 
 // Resume is finished without an error if messages may be submitted to a Resumable stream. It is tried only once.

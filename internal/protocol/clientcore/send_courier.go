@@ -75,7 +75,10 @@ type courier struct {
 	lacked          uint64    // the last message with a receipt, if a quorum has said that the outbox ends before it
 	place           place     // in the sender's window
 	since           time.Time // orders it while it is queueing, or aside
-	scatters        bool      // it does not begin with the nearest members
+	unlocking       unlocking
+	// removed says that over a third have called its device removed. It then gets the receipts of what was certified.
+	removed  bool
+	scatters bool // it does not begin with the nearest members
 }
 
 // passing is a member that one stream passes over, and why.
@@ -153,7 +156,7 @@ func (k *courier) step(now time.Time) time.Time {
 	r := k.route
 	switch {
 	case r != nil:
-	case k.settled() >= k.showable():
+	case k.settled() >= k.showable(), k.unlocking.receipts > 0:
 		return now.Add(nothingDue)
 	case now.Before(k.resumeAt):
 		return k.resumeAt
@@ -161,8 +164,8 @@ func (k *courier) step(now time.Time) time.Time {
 		k.m.sender.enqueue(k)
 		return now
 	}
-	r.offers = slices.DeleteFunc(r.offers, func(f *offer) bool { return f.last <= k.delivered.Number })
-	if last := k.settled(); len(r.offers) == 0 && last > k.delivered.Number && len(k.holders(last)) == 0 {
+	r.offers = slices.DeleteFunc(r.offers, func(f *offer) bool { return f.last <= k.answered() })
+	if last := k.settled(); len(r.offers) == 0 && last > k.answered() && len(k.holders(last)) == 0 {
 		r.offers = []*offer{{last: last, at: now, upload: new(upload)}} // it is not sent again, so its receipt is asked for
 	}
 	if len(r.offers) == 0 && !r.latest.IsZero() { // its work is done, and the member may have been a stopgap
@@ -427,9 +430,9 @@ func (k *courier) nextBatch(r *route) []queued {
 	last := min(k.showable(), k.settled()+mail.Window)
 	if k.doubted {
 		last = min(last, k.settled()+1)
-	} else if r.offered < k.accepted {
+	} else if r.offered < k.accepted || k.removed && k.accepted > k.settled() {
 		last = min(last, k.accepted)
-	} else if k.refusal != nil {
+	} else if k.refusal != nil || k.removed {
 		last = min(last, k.accepted+1)
 	}
 	// While the section fails with what it has been shown, it is shown no more. That could not be moved after a rollback.
@@ -550,7 +553,7 @@ func (k *courier) attested(r *route, f *offer, box mail.Box, answer call.Deliver
 		if box == mail.Inbox || number > k.accepted {
 			k.progress(r.member, took)
 		}
-		delivered := k.record(v)
+		delivered := k.awaitsUnlock(v) || k.record(v)
 		r.rewound = r.rewound && !delivered
 		k.nudge()
 		then(nil)
@@ -643,6 +646,9 @@ func (k *courier) leave(r *route, err error) {
 		k.refuse(reason)
 	case errors.Is(reason, mail.ErrConflict):
 		k.doubt()
+	case errors.Is(reason, mail.ErrRemoved) && !k.removed && len(k.queue) > 1: // a call is refused for its last message
+		k.removed = true
+		k.startOver()
 	default:
 		k.abandon(reason)
 	}

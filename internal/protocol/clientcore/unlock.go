@@ -13,17 +13,8 @@ import (
 	"github.com/lanternet/lanternet/quorum"
 )
 
-// A receipt that names a lock makes its sender owe an unlock (package secrecy). That is saved in the turn that forgets
-// the letters, and is kept until it has a receipt of its own. A second copy of an unlock does no harm.
-
-// Unlocked says that an identity's unlocks for one recipient have ended, up to the one with a Delivered.Unlock.
-type Unlocked struct {
-	Identity  *Identity
-	Recipient address.Address
-	Unlock    uint64
-}
-
-func (Unlocked) result() {}
+// A receipt that names a lock makes its sender owe an unlock (package secrecy). That is saved, and is kept until it has a
+// receipt of its own. A second copy of an unlock does no harm. unlock_wait.go keeps the letters pending meanwhile.
 
 // SendUnlock has an unlock delivered, as if a receipt had named a lock.
 type SendUnlock struct {
@@ -42,14 +33,13 @@ type AwaitUnlocks struct {
 	Identity *Identity
 }
 
-var errUnlocking = errors.New("a recipient's devices cannot open its mail yet, since their keys have no receipt")
+var errUnlocking = errors.New("it is recorded, but the key with which its recipient's devices open it has no receipt")
 
 func (in AwaitUnlocks) apply(m *Machine) {
 	in.Task.trouble = errUnlocking
 	for _, u := range in.Identity.allUnlockers() {
 		if len(u.owed) > 0 {
-			last := &u.owed[len(u.owed)-1]
-			last.waiters = append(last.waiters, waiter{scope: &in.Task.scope, then: func(error) { in.apply(m) }})
+			u.await(&in.Task.scope, func(error) { in.apply(m) })
 			return
 		}
 	}
@@ -60,7 +50,6 @@ func (in AwaitUnlocks) apply(m *Machine) {
 type owedUnlock struct {
 	lock    mail.Lock
 	unlock  secrecy.Unlock
-	serial  uint64
 	name    quorum.Hash // of its record
 	waiters []waiter
 }
@@ -81,7 +70,6 @@ type unlocker struct {
 	stream   *Stream // nil until the first, and after a failure
 	owed     []owedUnlock
 	signed   int // so many of those are the stream's queue
-	serial   uint64
 }
 
 func unlockerOf(m *Machine, id *Identity, to address.Address) *unlocker {
@@ -103,13 +91,14 @@ func (id *Identity) allUnlockers() []*unlocker {
 	return *id.unlockers
 }
 
-// oweUnlocks is for the first so many messages of a stream, which a verified receipt covers. It returns the serial of
-// the last unlock, or 0 if none is owed.
-func oweUnlocks(m *Machine, s *Stream, receipt *mail.Attestation, count int) (serial uint64) {
-	if s.name.Unlocks || !receipt.Lock.IsOf(m.network, s.name.Recipient) {
-		return 0
-	}
-	for some := range slices.Chunk(s.queue[:count], secrecy.MaxSecrets) {
+// asksForUnlock reports whether a verified receipt of a stream names a lock of its recipient's.
+func (s *Stream) asksForUnlock(receipt *mail.Attestation) bool {
+	return !s.name.Unlocks && receipt.Lock.IsOf(s.m.network, s.name.Recipient)
+}
+
+// oweUnlocks is for some messages of a stream, which a receipt that asksForUnlock covers.
+func (s *Stream) oweUnlocks(lock mail.Lock, covered []queued) {
+	for some := range slices.Chunk(covered, secrecy.MaxSecrets) {
 		unlock := secrecy.Unlock{Stream: s.name, Last: some[len(some)-1].Position.Number}
 		for i := range some {
 			if key, ok := secrecy.Encapsulated(some[i].Message.Payload); ok && some[i].Secret != (quorum.Hash{}) {
@@ -117,10 +106,9 @@ func oweUnlocks(m *Machine, s *Stream, receipt *mail.Attestation, count int) (se
 			}
 		}
 		if len(unlock.Secrets) > 0 {
-			serial = unlockerOf(m, s.identity, s.name.Recipient).owe(receipt.Lock, unlock)
+			unlockerOf(s.m, s.identity, s.name.Recipient).owe(lock, unlock)
 		}
 	}
-	return serial
 }
 
 func restoreUnlock(m *Machine, id *Identity, r Record) error {
@@ -132,14 +120,40 @@ func restoreUnlock(m *Machine, id *Identity, r Record) error {
 	return nil
 }
 
-func (u *unlocker) owe(lock mail.Lock, unlock secrecy.Unlock) (serial uint64) {
-	u.serial++
-	o := owedUnlock{lock: lock, unlock: unlock, serial: u.serial}
+// restoreUnlockStream has the identity go on in the stream of its last unlocks to a recipient, since each stream costs
+// two sections a head. That needs no Resume: if a copy of the identity has gone on there, the unlocks take a new stream.
+func restoreUnlockStream(m *Machine, id *Identity, r Record) error {
+	s := m.NewStream(nil, mail.Stream{})
+	if err := wire.Decode(r.Value, wire.Func(s.codeHead)); err != nil {
+		return err
+	}
+	if s.name.Grant != id.Grant || !s.name.Writable(m.network, m.now) {
+		m.save(id, r.Key, nil)
+		return nil
+	}
+	if u := unlockerOf(m, id, s.name.Recipient); len(u.owed) == 0 { // or the next numbers may be taken
+		s.identity, s.Owner, s.accepted, u.stream = &u.identity, u, s.delivered.Number, s
+	}
+	return nil
+}
+
+// await goes on once all that is owed by now has ended, with the reason if the last has failed.
+func (u *unlocker) await(sc *scope, then func(error)) {
+	w := waiter{scope: sc, then: then}
+	if len(u.owed) == 0 {
+		u.m.soon(w)
+		return
+	}
+	last := &u.owed[len(u.owed)-1]
+	last.waiters = append(last.waiters, w)
+}
+
+func (u *unlocker) owe(lock mail.Lock, unlock secrecy.Unlock) {
+	o := owedUnlock{lock: lock, unlock: unlock}
 	o.name = wire.Sum(nil, &o)
 	u.m.save(u.owner, kv.Key(tableUnlock, o.name[:]), wire.Encode(&o))
 	u.owed = append(u.owed, o)
 	u.m.soon(waiter{then: u.submit}) // a stream is being changed
-	return u.serial
 }
 
 // submit signs those that the stream lacks. A stream that is too old for more is replaced once it is idle.
@@ -171,11 +185,13 @@ func (u *unlocker) submit(error) {
 func (u *unlocker) hear(m *Machine, result Result) {
 	switch r := result.(type) {
 	case Delivered:
-		u.end(u.signed - len(r.Stream.queue))
+		u.end(u.signed-len(r.Stream.queue), nil)
+		m.save(u.owner, kv.Key(tableUnlocked, u.to[:]), r.Stream.head())
 	case Abandoned:
+		m.save(u.owner, kv.Key(tableUnlocked, u.to[:]), nil)
 		if u.stream, u.signed = nil, 0; errors.Is(r.Reason, mail.ErrRemoved) || errors.Is(r.Reason, mail.ErrSignature) {
 			m.log.Warn("a recipient's devices cannot open some mail until it unlocks that", "reason", r.Reason)
-			u.end(len(u.owed))
+			u.end(len(u.owed), r.Reason)
 		}
 	default:
 		return
@@ -184,13 +200,10 @@ func (u *unlocker) hear(m *Machine, result Result) {
 }
 
 // end forgets the first so many unlocks.
-func (u *unlocker) end(count int) {
+func (u *unlocker) end(count int, failure error) {
 	for _, o := range u.owed[:count] {
 		u.m.save(u.owner, kv.Key(tableUnlock, o.name[:]), nil)
-		u.m.release(o.waiters, nil)
-	}
-	if count > 0 {
-		u.m.report(Unlocked{u.owner, u.to, u.owed[count-1].serial})
+		u.m.release(o.waiters, failure)
 	}
 	u.owed, u.signed = slices.Delete(u.owed, 0, count), max(u.signed-count, 0)
 }

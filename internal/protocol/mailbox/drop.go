@@ -35,10 +35,16 @@ type dropper struct {
 	changed map[stream.Slot]time.Time
 	// relisted has the mailboxes whose devices have changed, until all their inboxes have been looked at.
 	relisted map[address.Address]*stream.Listing
+	// crowdedOut has present devices' cursors for which their inboxes have no room, since removed devices' fill that.
+	// A device repeats its acknowledgement until a quorum has stored it, so these may be forgotten.
+	crowdedOut map[stream.Slot]stream.Cursors
 }
 
 func newDropper(member *delivery.Member) *dropper {
-	return &dropper{Member: member, changed: map[stream.Slot]time.Time{}, relisted: map[address.Address]*stream.Listing{}}
+	return &dropper{
+		Member: member, changed: map[stream.Slot]time.Time{}, relisted: map[address.Address]*stream.Listing{},
+		crowdedOut: map[stream.Slot]stream.Cursors{},
+	}
 }
 
 // Drops is what other packages may ask of a dropper.
@@ -62,6 +68,7 @@ func (d *dropper) touched(slot stream.Slot, e *stream.Entry) {
 		}
 	case len(e.Cursors) == 0 || len(d.Space.Keys(recipient)) == 0:
 		delete(d.changed, slot)
+		delete(d.crowdedOut, slot)
 	case d.changed[slot].IsZero():
 		d.changed[slot] = d.Env.Now
 	}
@@ -70,14 +77,42 @@ func (d *dropper) touched(slot stream.Slot, e *stream.Entry) {
 // passed returns the drop that all devices' cursors allow, or nil.
 func (d *dropper) passed(e *stream.Entry) *peer.Drop {
 	places, number := d.Space.KeyedPlaces(e.Stream.Recipient), e.Head.Number
+	shown := stream.Entry{Summary: e.Summary, Cursors: e.Cursors}
+	if more := d.crowdedOut[e.Slot()]; len(more) > 0 {
+		shown.Cursors = presentCursors(e, places, more)
+	}
 	for _, place := range places {
-		number = min(number, e.Passed(place))
+		number = min(number, shown.Passed(place))
 	}
 	upTo, held := d.Ledger.Position(e, number)
 	if !held || len(places) == 0 || number <= e.Released.Number {
 		return nil
 	}
-	return &peer.Drop{UpTo: upTo, Cursors: e.Cursors}
+	return &peer.Drop{UpTo: upTo, Cursors: shown.Cursors}
+}
+
+// presentCursors joins an inbox's cursors with some more, as far as they are at some places.
+func presentCursors(e *stream.Entry, places []mail.DeviceKey, more stream.Cursors) stream.Cursors {
+	absent := func(cur stream.Cursor) bool { return !slices.Contains(places, cur.Place()) }
+	joined := stream.Record{Summary: e.Summary}
+	joined.JoinCursors(&stream.Record{Cursors: slices.DeleteFunc(slices.Concat(e.Cursors, more), absent)})
+	return joined.Cursors
+}
+
+// noteCrowdedOut keeps a device's acknowledgement that its inbox has had no room for.
+func (d *dropper) noteCrowdedOut(e *stream.Entry, ack *mail.Ack) {
+	if len(e.Cursors) < stream.MaxCursors || !ack.Passes() {
+		return
+	}
+	cur := stream.KeyedCursor(ack)
+	if e.Passed(cur.Place()) >= cur.Position.Number || !cur.Signed(d.Env.Net, e.Stream) {
+		return
+	}
+	if len(d.crowdedOut) >= maxDropping {
+		clear(d.crowdedOut)
+	}
+	places := d.Space.KeyedPlaces(e.Stream.Recipient)
+	d.crowdedOut[e.Slot()] = presentCursors(e, places, append(d.crowdedOut[e.Slot()], cur))
 }
 
 // pursue asks for the drops that a client's acknowledgements allow. It goes on once the discards among them have ended.
@@ -95,6 +130,7 @@ func (d *dropper) pursue(host quota.Host, acks []mail.Ack, then func(error)) {
 	}
 	for _, ack := range acks {
 		e := d.Ledger.Get(mail.Inbox, ack.Stream)
+		d.noteCrowdedOut(e, &ack)
 		if ack.Discards() && ack.Position.Number > e.Released.Number && d.Ledger.Holds(e, ack.Position) {
 			pending++
 			d.Env.Charge(host, witnessWork)

@@ -201,11 +201,14 @@ func (l *Ledger) MoveCursor(part *mail.Ack, places []mail.DeviceKey) {
 type Keyed struct{ Ledger *Ledger }
 
 // Pass takes the checked acknowledgement of a device that has a key of its own.
-func (l Keyed) Pass(ack *mail.Ack) {
+func (l Keyed) Pass(ack *mail.Ack) { joinCursor(l.Ledger, ack.Stream, KeyedCursor(ack)) }
+
+// KeyedCursor returns the cursor for such an acknowledgement.
+func KeyedCursor(ack *mail.Ack) Cursor {
 	terms := ack.Grant.Terms()
 	cur := Cursor{Position: mail.Position{Number: ack.Position.Number}, Recipient: terms.Identity, Signature: ack.Signature}
 	cur.Keyed, cur.Keyed.Identity = terms, quorum.PublicKey{}
-	joinCursor(l.Ledger, ack.Stream, cur)
+	return cur
 }
 
 // Passing is Entry.Acknowledged for the place of such a device.
