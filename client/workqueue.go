@@ -150,19 +150,41 @@ func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (
 	recorded := q.policy.Streams(false)
 	q.mu.Unlock()
 	q.tasks.Go(func() { q.keepSifting(recorded) })
+	if err := q.read(ctx, letters); errors.Is(err, ErrIncomplete) {
+		return q.windUp(ctx, err)
+	} else if err != nil {
+		return err
+	}
+	return q.awaitHeld(ctx, 1, true)
+}
+
+func (q *WorkQueue) read(ctx context.Context, letters iter.Seq2[Letter, error]) error {
 	deaths := sync.OnceValue(func() map[quorum.Hash]int { return q.readDeaths(ctx) })
+	var backlog gathering
+	defer backlog.end()
+	isFirst := true
 	for letter, err := range letters {
-		if errors.Is(err, ErrIncomplete) {
-			return q.windUp(ctx, err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
+		hasQuorum := letter.Proof == BySection && !letter.Unchecked
+		if isFirst && hasQuorum && q.hasDeadList() {
+			var listing sync.WaitGroup
+			var unread map[Identity]uint64
+			listing.Go(func() { unread = listBacklog(ctx, q.c) })
+			deaths() // meanwhile
+			listing.Wait()
+			backlog.begin(q, unread)
+		}
+		isFirst = false
+		read := letter
 		q.add(&letter, deaths)
-		if err := q.awaitHeld(ctx, q.room, letter.drained); err != nil {
+		backlog.count(&read)
+		if err := q.awaitHeld(ctx, q.room, read.drained); err != nil {
 			return err
 		}
 	}
-	return q.awaitHeld(ctx, 1, true)
+	return nil
 }
 
 // windUp ends an incomplete drain. Burials and confirmations may need the quorum that the drain has lacked, so it gives
@@ -209,6 +231,7 @@ func (q *WorkQueue) add(letter *Letter, deaths func() map[quorum.Hash]int) {
 		Letter: &entry{letter: letter}, Stream: letter.Message.Stream, Position: letter.Position,
 		From: quorum.PublicKey(letter.From), Group: letter.Group, Size: letter.Content().Size(),
 		Provisional: letter.Incomplete || letter.Proof != BySection, Salvaged: letter.Proof != BySection,
+		Retried: letter.isCopy, Sent: letter.sentAt(),
 	}
 	isDead := q.hasDeadList() && !j.Provisional && deaths()[letter.ID()] > letter.Origin.Deaths
 	q.turn(func(now time.Time) { q.policy.Add(now, j, isDead) })

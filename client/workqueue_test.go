@@ -290,6 +290,51 @@ func TestADeadListIsRetriedAndEmptied(t *testing.T) {
 	})
 }
 
+// No queue runs at the retry. The next is given one sender's mail and then the other's, in either order.
+func TestARetriedJobKeepsItsPlaceInABacklog(t *testing.T) {
+	for name, copiesFirst := range map[string]bool{"CopiesFirst": true, "CopiesLast": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.postJobs("a1")
+				c, ctx := w.open(client.Config{Secret: bob()}), w.within(time.Hour)
+				k := w.crew(c, client.WorkConfig{})
+				k.gets("a1/1")
+				k.bury("a1")
+				k.stop()
+				w.postJobs("a2", "a3")
+				time.Sleep(time.Second)
+				_, err := client.DeadListOf(c).RetryAll(ctx)
+				w.must(err)
+				time.Sleep(time.Second)
+				w.postJobs("a4")
+
+				c = w.open(client.Config{Secret: bob()})
+				var first, last []client.Letter
+				for letter, err := range c.Drain(ctx) {
+					if w.must(err); (letter.From == c.Identity()) == copiesFirst {
+						first = append(first, letter)
+					} else {
+						last = append(last, letter)
+					}
+				}
+				var done []string
+				w.must(w.newCrew(c, client.WorkConfig{}).Work(ctx, func(yield func(client.Letter, error) bool) {
+					for _, letter := range slices.Concat(first, last) {
+						time.Sleep(time.Second)
+						yield(letter, nil)
+					}
+				}, func(job *client.Job) error {
+					done = append(done, string(job.Payload))
+					return nil
+				}))
+				if !slices.Equal(done, []string{"a2", "a3", "a1", "a4"}) {
+					w.Errorf("the group has run as %q", done)
+				}
+			})
+		})
+	}
+}
+
 // The longest message needs three parts once it has an envelope.
 func TestALargeDeadJobComesBackAsItWas(t *testing.T) {
 	inWorld(t, func(w *world) {

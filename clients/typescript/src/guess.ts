@@ -1,6 +1,6 @@
 // Ranks that the voters check, and their lifts: docs/protocol.md, "Guesses and lifts".
 
-const step = 1024n;
+export const step = 1024n;
 
 /** Each is added to a clock's rank. A guess has `guessMark` if all before it have receipts, and otherwise `followerMark`. */
 export const [raisedMark, guessMark, followerMark] = [256n, 512n, 768n];

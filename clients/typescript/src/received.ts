@@ -32,6 +32,8 @@ export interface Mail {
   /** The message's stream, its position there, and the position before. Of a file that is the last message. */
   place: Place;
   after: Position;
+  /** Orders its sender's streams: docs/api.md, "Order". */
+  rank?: bigint;
   /**
    * How many of its sender's messages before it, at least, are neither acknowledged here nor handed out by this reading, and never will be. They were discarded, or
    * read before this device was listed, or acknowledged by a copy of its store. It is 0 in a salvage.

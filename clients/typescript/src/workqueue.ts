@@ -5,6 +5,7 @@
 
 import { type DeadList, hasDeadList, NoDeadListError, type Original, originalOf } from "./deadlist.js";
 import { maxAttempts, shortReason } from "./envelope.js";
+import { Gathering, gatherTime, placeRetried } from "./gathering.js";
 import { type Identity, parseIdentity } from "./identity.js";
 import { IncompleteError, type ReceiveOptions } from "./inbox.js";
 import { first, JobTurns, shift } from "./jobturns.js";
@@ -157,6 +158,8 @@ export class WorkQueue {
   private readonly turns: JobTurns<Entry>;
   private readonly life: Deadline;
   private deaths?: Promise<Map<Hex, number>>;
+  /** While there is one, no line goes. */
+  private gathering: Gathering | undefined;
   private held = 0;
   private serial = 0;
   private wake = () => {};
@@ -182,9 +185,13 @@ export class WorkQueue {
       this.restore();
       this.start(this.keepSifting());
       for await (const mail of this.client.receive({ ...this.options, signal })) {
+        const hasQuorum = mail.proof === "section" && !mail.unchecked;
+        if (this.serial === 0 && hasQuorum && !this.deathless) await this.gather();
         await this.add(mail);
+        this.gathering?.count(mail);
         await this.awaitHeld(maxHeld);
       }
+      this.gathering?.over.end();
       await this.awaitHeld(1);
       if (this.options.untilEmpty && this.held > 0) signal.throwIfAborted();
     } catch (error) {
@@ -232,6 +239,29 @@ export class WorkQueue {
       if (onlyDying && this.held === before) return;
       before = onlyDying ? this.held : -1;
       if (await Promise.race([done, sleep(windUpTime, this.life.signal)])) return;
+    }
+  }
+
+  /** Comes before the first job. A retried job is a letter of the identity's own. */
+  private async gather(): Promise<void> {
+    this.deaths = this.readDeaths(); // beside the listing
+    const listing = this.client.mailbox().catch(() => undefined); // without it, jobs go in the order of their arrival
+    const late = new Deadline(gatherTime, this.life.signal);
+    const contents = await Promise.race([listing, late.ended().then(() => undefined)]).finally(() => late.end());
+    await this.deaths;
+    if (!contents?.unread.some(({ from }) => from === this.client.identity.toString())) return;
+    this.gathering = new Gathering(contents, this.life.signal);
+    this.start(this.gathering.over.ended().then(() => this.gathered()));
+  }
+
+  private gathered(): void {
+    this.gathering = undefined;
+    for (const line of this.lines.values()) {
+      const ending = [...line].filter(({ job }) => !job); // these leave the line once their ends are saved
+      const placed = [...ending, ...placeRetried([...line])];
+      line.clear();
+      for (const entry of placed) line.add(entry);
+      if (ending.length === 0) this.schedule(placed[0]!);
     }
   }
 
@@ -331,6 +361,7 @@ export class WorkQueue {
 
   /** Is for the first job of a line. */
   private schedule(entry: Entry): void {
+    if (this.gathering) return;
     if (this.isOverdone(entry)) entry.due ||= Date.now() + lastBackoff; // its last attempt may have stopped the program
     const wait = Math.min(entry.due - Date.now(), maxDelay);
     if (this.life.signal.aborted) return;

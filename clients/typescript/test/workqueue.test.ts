@@ -146,6 +146,18 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
     assert.deepEqual(await local.go("dead", "worker"), []);
   });
 
+  test("a job that is retried while no queue runs goes to the end of its group as that was", async (t) => {
+    const [bob, alice] = [await open(t), await open(t)];
+    const send = (job: string) => alice.post(bob.identity.toString(), job, { group: "g" }).then(() => sleep(5));
+    await send("1");
+    await bob.work(() => Promise.reject(new BadJobError("bad")), { untilEmpty: true });
+    await send("2").then(() => send("3"));
+    await bob.deadList.retryAll().then(() => send("4"));
+    const had: string[] = [];
+    await bob.work((job) => had.push(text(job)), { untilEmpty: true });
+    assert.deepEqual(had, ["2", "3", "1", "4"]);
+  });
+
   test("a worker may throw anything", async (t) => {
     const bob = await open(t);
     await post(t, bob.identity, "a", "b", "c");

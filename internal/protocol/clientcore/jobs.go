@@ -59,6 +59,9 @@ type Job[L any] struct {
 	Provisional bool
 	// Salvaged is for a provisional letter that the section's own copy replaces, if that comes.
 	Salvaged bool
+	// Retried is for a copy from the dead list. Sent is when the letter was sent, or zero: see jobs_backlog.go.
+	Retried bool
+	Sent    time.Time
 
 	progress
 	serial  uint64 // in the order of arrival
@@ -132,18 +135,19 @@ type JobEffects[L any] struct {
 
 // WorkQueue shares letters out among workers. It lends only the first job of each line. It does no I/O.
 type WorkQueue[L any] struct {
-	attempts int
-	lines    map[lineKey][]*Job[L]          // each starts with a job that has not ended
-	unacked  map[quorum.PublicKey][]*Job[L] // by the stream's identity, in the order of arrival
-	saved    map[quorum.Hash]savedJob       // the records whose letters have yet to come in this run
-	gone     map[mail.Stream]uint64         // so far some streams have left the mailbox
-	salvaged map[quorum.Hash]*Job[L]        // that have not ended
-	turns    jobTurns[L]
-	serial   uint64
-	held     int64
-	stuck    int // how many lines start with a stuck job
-	draining bool
-	effects  JobEffects[L]
+	attempts  int
+	lines     map[lineKey][]*Job[L]          // each starts with a job that has not ended
+	unacked   map[quorum.PublicKey][]*Job[L] // by the stream's identity, in the order of arrival
+	saved     map[quorum.Hash]savedJob       // the records whose letters have yet to come in this run
+	gone      map[mail.Stream]uint64         // so far some streams have left the mailbox
+	salvaged  map[quorum.Hash]*Job[L]        // that have not ended
+	turns     jobTurns[L]
+	serial    uint64
+	held      int64
+	stuck     int // how many lines start with a stuck job
+	draining  bool
+	gathering bool
+	effects   JobEffects[L]
 }
 
 // NewWorkQueue restores a queue from an identity's records. It lends to so many workers at once, and each job so
@@ -239,6 +243,9 @@ func (q *WorkQueue[L]) enter(now time.Time, j, twin *Job[L]) {
 
 // schedule is for a job that has become the first of its line.
 func (q *WorkQueue[L]) schedule(now time.Time, j *Job[L]) {
+	if q.gathering {
+		return
+	}
 	if j.state == jobConfirming {
 		q.effects.Confirming = append(q.effects.Confirming, j)
 		return
