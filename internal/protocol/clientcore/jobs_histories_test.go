@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/clientcore"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -227,4 +228,16 @@ func TestASalvagedJobMakesWayForItsProvedTwin(t *testing.T) {
 		}
 		q.Finish(now, j)
 	}
+}
+
+// The second job is sent after the retry of the first, by a clock that is a minute behind.
+func TestARetriedJobKeepsItsPlaceThoughClocksDiffer(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	q, _ := clientcore.NewWorkQueue[string](1, 0, nil)
+	q.Gather()
+	q.Add(now, &clientcore.Job[string]{Letter: "later", Position: mail.Position{Hash: quorum.Hash{1}}, Sent: now.Add(-time.Minute)}, false)
+	q.Add(now, &clientcore.Job[string]{Letter: "retried", Retried: true, Sent: now}, false)
+	q.Gathered(now)
+	j, _ := q.Lend(now)
+	knownbug.Expect(t, "WX38", "goes first", knownbug.If(j.Letter != "retried", "the %s job goes first", j.Letter))
 }
