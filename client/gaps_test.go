@@ -179,7 +179,9 @@ func TestMailThatReturnsAfterARestoreIsLate(t *testing.T) {
 		reader, now := w.readers(true), time.Now()
 		rank := mail.RankAt(now.Add(-time.Minute))
 		for _, n := range w.members(bob()) {
-			w.do(func() { n.conduct = altering(func(e call.Mail) call.Event { return call.Mail{Runs: e.Runs, Restored: now} }) })
+			w.do(func() {
+				n.conduct = altering(func(e call.Mail) call.Event { return call.Mail{Runs: e.Runs, Restored: now} })
+			})
 		}
 		w.hold(w.chainOf(1, rank+5, nil, "2"), 0, 1)
 		w.marked(reader(), "2")
