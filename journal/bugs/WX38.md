@@ -1,4 +1,4 @@
-# WX38. A job that is retried while no queue runs is misplaced in its group by as much as the clocks differ
+# WX38. Clocks that differ misplace a job that is retried while no queue runs
 
 State: open.
 
