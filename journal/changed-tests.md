@@ -107,3 +107,38 @@ If a node is leaving, sealed or silent, the ending now waits for rest first. Oth
 
 With leaves planted just before the kill, on 28 nodes, the old ending left 15 sealed survivors and broke the rule for all 23 messages. The new one waited 5.6 s, and passed.
 **`sections` itself has not passed with this change.** Its one run (seed 169867) had two cores for 56 nodes, on a machine with a load average of over 20. In its first phase 55 nodes gave no status in time, and it broke both the 30 s and this rule. No delivered mail was lost. Silent nodes then counted as being at rest, and no longer do.
+
+## A second review, of the release and all that followed it
+
+A model that wrote none of the changes read them, up to d78bc84a. It ran only the tests that it changed.
+
+| Change | Verdict | Now |
+|---|---|---|
+| Ten bugs that became limits in 845024e4 | **Looser.** No fix had been tried since they were open, and tests came to demand the bad answer. | BJ5, DK7, K24, K26, K27, KN11, KN12, LA2, RC2 and RM2 are open, with their expected failures. LA2's keeps its check of the 30 s. |
+| The sixth assumption | **Narrowed.** It came to allow that a restart needs all members, and no longer named a bug. | It has its old words, with BJ6 and HG74. |
+| P4 beside hostile members | **Narrowed.** Machines over 40% busy were put outside the promises. | The manual says that this breaks P4. |
+| The rest of 845024e4 | As the table above says. It adds control of load, and no feature for users. | Unchanged |
+| The checker's refoundings | **Looser** than at 252d2197: it took any of a key with a register. | It demands an outage during that key's time. Any outage of nodes counts, since a record may not say where it struck. No real run has been judged so yet. |
+| Stranded mail | **Looser.** Four tests give a rescue first, which is the cost of [KN5](bugs/KN5.md)'s fix. | `TestAcceptedMailOutlastsALostQuorumAndAnExpiredKey` has an expected failure before the rescue. The model still expects the mail to wait. |
+| [RV4](bugs/RV4.md), [HG116](bugs/HG116.md) | **Looser.** Each test had been inverted. | Both are open, with their expected failures. HG117's 503 was left. |
+| The test of ranks | **Still looser** than at 252d2197, for a stream that is certified and not accepted. No promised order is excused. | Unchanged |
+| Seeds 211 and 900299, and senders that never guess | **Still looser** as seeds. Scripts have each of the three cases. | Unchanged |
+| `make heal`'s and HG100's expected failures | **No looser against a worse product.** At 252d2197 they did not bound the lateness either, and each run must still deliver everything. They notice a partial cure later. | Unchanged |
+| CN1 at 4 Mbit/s | **No looser,** and weak: one seed, near its limit. | Unchanged |
+| The forecast's | **Still looser.** Its errors are stated for 260 machines, and were for 500. It is no evidence of a pass. | Unchanged |
+| The lab's delay line | **Looser** | A loss is drawn for each 16 KiB again. |
+| The lab's repeated question, a twinned anchor, a lost call's third round trip, the README's 25 nodes | **Still slightly looser.** The README's test follows the default of `up`. | Unchanged |
+
+After 845024e4 no test file was deleted, and no fault test's limit or seed was eased. These changes come nearest:
+
+| Change | Verdict |
+|---|---|
+| `recordsKeepToTheirRetention` gets a receipt before records expire | **Slightly looser.** It no longer demands that an idle client erases by its clock alone. That is the price of erasing nothing early. |
+| Tests of `send --lines` end their input with a newline | **Justified.** A pipe's last half line is now refused, which breaks such callers. |
+| The simulator counts a pair's past streams for each grant | **As strict.** It follows the node's own key for them. |
+| A firm's discarded letters are not owed | **As strict.** Only a new test discards. |
+| A backup of a message to many | **As strict.** The content and the records are now one commit. The release's form is built by hand. |
+| The promise of order between an identity's clients | **Narrowed:** it excepts different grants, and excepted only different keys. |
+| The anchors that can fork an expired key | **Stated more widely:** three restored ones can too. |
+| The simulator's restores, and its stale anchors | **Stricter** |
+| `make test` runs four groups at once | **As strict.** Every stage runs, and three no longer use cached results. Tests with a real clock now share the cores. |

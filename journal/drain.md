@@ -41,7 +41,7 @@ A reader that follows its mailbox still looks only for more than a third before 
 ## A drain of a slow section
 
 A drain doubled the members that it read from in each silent second, so after 5 s it had asked all 30, and each ran its own round for the same letters.
-On a starved machine 64 drains then all gave up at 30 s, and began again. That failed the closing read of `TestABacklogOfOver30SecondsArrivesWhole`, which had passed by chance until an unrelated change.
+On a starved machine 64 drains then all gave up at 30 s, and began again. That failed the closing read of `TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`, which had passed by chance until an unrelated change.
 
 While nobody has answered, the Go client now stops doubling at just over a third, and adds one member a second. It has asked all after about 23 s. That adds no state.
 These are the seconds until the first and the last of that test's 300 mailboxes were read.

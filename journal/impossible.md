@@ -1,6 +1,6 @@
 # What cannot be fixed
 
-**Decision.** Fifteen faults that lose mail or answer wrongly are limits, and so are [ten that make it wait or refuse it](#waits-and-refusals). Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
+**Decision.** Fifteen faults that lose mail or answer wrongly are limits. Each has a sentence in [the limits](../docs/limits.md), and a test of the answer that loses least.
 
 ## The problem
 
@@ -129,9 +129,9 @@ What is left of [WA54](bugs/WA54.md) has the same cause: a gateway that cannot w
 
 ## Waits and refusals
 
-These ten lose no mail and give no wrong answer. They were listed as open bugs until their arguments had been challenged by someone who had not written them. For five of them, the bug's file has the ideas that failed.
+These ten lose no mail and give no wrong answer. They are open bugs, each with an expected failure, since only arguments say that no fix exists. Someone who had not written those has challenged them. For five of them, the bug's file has the ideas that failed.
 
-| Limit | Why no fix exists | What ends it |
+| Bug | Why a fix may not exist | What ends it |
 |---|---|---|
 | [KN11](bugs/KN11.md), over a third lost for good | The lost may be only cut off, and signing with liars ([K3](bugs/K3.md)). | A rescue, or the register |
 | [K26](bugs/K26.md), an outage that outlasts a key | The section that returns looks like leavers with its old secrets. | A rescue, or the register |
@@ -184,7 +184,7 @@ The other five were challenged later, on paper.
 | Wait out a ticket's life | Nobody could join for a week after such a power cut, and seated nodes could not renew their tickets. |
 | Start from the disks if they look intact | An old disk looks so too. |
 
-### Arguments that do not yet close their bugs
+### Arguments with known gaps
 
 | Bug | What its argument leaves out |
 |---|---|

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternet/lanternet/chain/chaintest"
 	"github.com/lanternet/lanternet/internal/daemon/api"
 	"github.com/lanternet/lanternet/internal/daemon/node"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/rescue/order"
 )
@@ -195,6 +196,7 @@ func TestCheckpointWithAFileSaysThatTheKeyHasChanged(t *testing.T) {
 	}
 	r.place(after, away, after)
 	code, out := r.sign(last, last+1)
+	knownbug.Expect(t, "HG116", "must sign again", knownbug.If(code != 0, "%s", out))
 	if code != exitUnhealthy || !strings.Contains(out, "must sign again") || !strings.Contains(out, "--wait") {
 		t.Errorf("at another key it exits with %d:\n%s", code, out)
 	}

@@ -3,10 +3,12 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 )
 
 // At most 500 keys are in use at a time. In all there are twice as many as the log has room for at 16 bytes each.
-func TestALogFillsRatherThanForgetDeletedKeys(t *testing.T) {
+func TestDeletedRandomKeysNeverFillTheLog(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it fills a mailbox")
 	}
@@ -16,8 +18,7 @@ func TestALogFillsRatherThanForgetDeletedKeys(t *testing.T) {
 			u.forget(len(u.live))
 			time.Sleep(time.Minute)
 		}
-		if !u.log.isFull() {
-			u.t.Errorf("the log has room after %d deleted keys, so it has forgotten some", len(u.spent))
-		}
+		full := knownbug.If(u.log.isFull(), "the log is full, though all its %d keys are deleted", len(u.spent))
+		knownbug.Expect(u.t, "KN12", "the log is full", full)
 	})
 }

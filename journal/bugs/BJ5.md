@@ -1,6 +1,6 @@
 # BJ5. A section's first start waits for more founders than a quorum
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands. It is part of the price of DX1.
+State: open. It is part of the price of DX1.
 
 **Found by.** Someone who was attacking other fixes.
 
@@ -16,8 +16,8 @@ Only the operator can know that a start is the first, and `--without` is how the
 
 **Challenged** on paper, by someone who had not written that. The neighbours that now [expose a restore](../restored-sections.md) do not exist at a founding. Anchors could keep the founders' counters in their place, but they are usually founders themselves, and can be among the three or the two. The argument stands.
 
-**Test.** `TestFoundersWaitForASilentThirdAndNameIt`, in `internal/protocol/core`.
+**Test.** `TestASectionIsFoundedBesideASilentThird`, which is expected to fail.
 
-**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once.
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. The bug stays open because that takes people.
 
-**Limit.** A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost.
+**Known issue.** A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost.

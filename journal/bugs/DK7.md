@@ -1,6 +1,6 @@
 # DK7. If all the anchors that are up restart, one that has lost its disk can sign again for a slot that is taken
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands. It is what is left of BA11.
+State: open. It is what is left of BA11.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -10,6 +10,6 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **No fix is possible** while three anchors of four can start a network, or come back from a power cut. The three that are heard have the same disks and get the same messages as three that do so beside a dead one, who never gave that ticket. A network's only anchor is the same case.
 
-**Test.** `TestAnchorsThatAllRestartGoOnWithWhatTheyRemember`, in `internal/protocol/admission`.
+**Test.** `TestAnchorsThatAllRestartSignNoSlotTwice`, which is expected to fail.
 
-**Limit.** If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone.
+**Known issue.** If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone.

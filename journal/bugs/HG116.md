@@ -1,6 +1,6 @@
 # HG116. Operators who are slower than a key never finish a checkpoint
 
-State: fixed. It is what [WA77](WA77.md) left.
+State: open. With `--wait` it is fixed. It is what [WA77](WA77.md) left.
 
 **Found by.** An independent test of the operator's tools, on real processes.
 
@@ -10,6 +10,6 @@ State: fixed. It is what [WA77](WA77.md) left.
 
 **Fix.** With `--wait` the command [stays for a day](../standing-word.md), signs each later key of the chosen branch, and exchanges signatures through the anchors. Signatures in a file still count for one key, and the command says so.
 
-**Test.** `TestScripts/checkpoint-wait` on real processes, and `TestABranchGoesOnOnlyByDescent`.
+**Test.** `TestScripts/checkpoint-wait` on real processes, and `TestABranchGoesOnOnlyByDescent`. `TestCheckpointWithAFileSaysThatTheKeyHasChanged` has an expected failure for the command without `--wait`.
 
 **Cost.** The command signs unattended, on the word of the named nodes.

@@ -1,6 +1,6 @@
 # K24. A hostile third and one more fault stop a section
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** The review of 273faac, among what that build's documents and tests already admitted.
 
@@ -10,8 +10,8 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **Fix.** No fix is possible. Two quorums must share more than eight members, so a quorum of 25 is at least 17, and nine that do not sign leave 16. Members that never sign for a handover are evicted within about half a day. But a hostile member can pass every test, and stop signing just when another fails.
 
-**Test.** `TestAHostileThirdAndOneCrashLeaveNoQuorum`, in the simulator, demands receipts before the crash, and none after it.
+**Test.** `TestASectionOutlivesAHostileThirdAndOneCrash`, in the simulator, is expected to fail.
 
 **Cost.** None.
 
-**Limit.** Hostile members and failed ones count toward the same third. A section with a full hostile third stops when one more member fails, until that one returns.
+**Known issue.** Hostile members and failed ones count toward the same third. A section with a full hostile third stops when one more member fails, until that one returns.

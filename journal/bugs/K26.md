@@ -1,6 +1,6 @@
 # K26. A partition or an outage that outlasts a key does not heal by itself
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** The review of 273faac, among what that build's documents and tests already admitted.
 
@@ -12,12 +12,12 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **Challenged** on paper, by someone who had not written that. To demand every member's signature does not help, since after the expiry any number of them may be hostile. Nor does a member's proof that it still holds its endpoint or the section's state, since leavers keep both. The argument stands.
 
-**Test.** `TestAnOutageLongerThanAKeysLifeWaitsForACheckpoint`, in the simulator, demands that short outages heal by themselves, and long ones only by a checkpoint.
+**Test.** `TestAnOutageLongerThanAKeysLifeHealsByItself`, in the simulator, is expected to fail for the long outages. It also checks that a checkpoint heals them.
 
 **Cost.** None.
 
-**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. After a partition each anchor needs only its own operator, at any time. To let the anchors that stayed speak for the others [is not safe](../rescue.md#anchors-that-return).
+**Cure by order.** [A rescue](../rescue.md) ends it for all sections at once. After a partition each anchor needs only its own operator, at any time. To let the anchors that stayed speak for the others [is not safe](../rescue.md#anchors-that-return). The bug stays open because it takes people.
 
-**Cure by the register.** A network that keeps [the register](../register.md) has a witness to every link, and heals by itself: `TestTheRegisterRevives`. The limit holds for the networks that keep none, which is the default.
+**Cure by the register.** A network that keeps [the register](../register.md) has a witness to every link, and heals by itself: `TestTheRegisterRevives`. The bug stays open for the networks that keep none, which is the default.
 
-**Limit.** If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`, unless the network keeps the register. None is lost.
+**Known issue.** If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`, unless the network keeps the register. None is lost.

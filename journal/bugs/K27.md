@@ -1,6 +1,6 @@
 # K27. Once the network file has expired, no new client or node can start
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** The review of 273faac, among what that build's documents and tests already admitted.
 
@@ -10,8 +10,8 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **Fix.** No fix is possible that lets anchors be retired. Whoever has stolen retired anchors' keys can withhold the later revisions from a newcomer, who then sees just what it would see if there were none. Only an expiry ends that trust. Nodes warn before it comes, and a revision renews a file that has expired.
 
-**Test.** `TestANewClientTrustsNoExpiredNetworkFile`, in the simulator. `TestANetworkIsRevivedAfterItsFileHasExpired` shows the cure.
+**Test.** `TestANewClientStartsAfterTheNetworkFileHasExpired`, in the simulator, is expected to fail. `TestANetworkIsRevivedAfterItsFileHasExpired` shows the cure.
 
 **Cost.** None.
 
-**Limit.** If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good.
+**Known issue.** If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good.

@@ -1,6 +1,6 @@
 # KN11. A section that loses over a third of its members for good stops until operators rescue it
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** A review of the limits. [K3](K3.md) had been closed as one, though 9 to 12 of 25 are a minority.
 
@@ -10,4 +10,4 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **Fix.** [A rescue](../rescue.md) is built, and needs people. K3 shows that the survivors cannot safely go on alone. [The register](../register.md) heals it unaided once the key has expired, if the network keeps one and most members are left. Spare voters heal such a section in models, and are not built.
 
-**Test.** `TestASectionThatHasLostTwelveOfTwentyFiveWaitsForAnOrder`, in `internal/lab/sim`, demands that the survivors give no receipt, and that a rescue heals them.
+**Test.** `TestASectionGoesOnThatHasLostTwelveOfTwentyFive`, in `internal/lab/sim`, is expected to fail.

@@ -1,6 +1,6 @@
 # KN12. Deleted random keys fill a gateway's key log for good
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** A review of the cost that [GA1](GA1.md) admits.
 
@@ -12,4 +12,4 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 Forgetting old keys would send a late repeat twice. A filter of fixed size would refuse new keys ever more often. Further mailboxes would only move the bound to the section's disks, and take the room of everyone else's mail.
 `--key-log` begins an empty log, and gives up the protection of the older keys across copies.
 
-**Test.** `TestALogFillsRatherThanForgetDeletedKeys`, in `internal/gateway`.
+**Test.** `TestDeletedRandomKeysNeverFillTheLog`, in `internal/gateway`, is expected to fail.

@@ -1,6 +1,6 @@
 # LA2. A hostile leader that relays only its accomplices' mail keeps its place
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands. Part of K42.
+State: open. Part of K42.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -20,8 +20,8 @@ So a rule that replaced this leader would let other sections depose an honest on
 | The leader relays through a member, as a witness. | It can do so, and then keep the certificate from the destination. |
 | Leaders have a limited term. | That needs no evidence, but honest sections then lose their central leader too, and a hostile third still leads a third of the time. |
 
-**Test.** `TestALeaderThatRelaysForOneSenderKeepsItsPlace`, in `internal/protocol/core`.
+**Test.** `TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice` is expected to fail.
 
 **Cost.** None.
 
-**Limit.** A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations.
+**Known issue.** A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations.

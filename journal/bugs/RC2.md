@@ -1,6 +1,6 @@
 # RC2. A backlog of more than 30 s of capacity does not arrive within 30 s of a heal
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -10,8 +10,8 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **Fix.** None is possible for mail that has only been submitted, short of refusing it, which delivers it no sooner. Mail that was accepted is another matter: the window and the circuit breaker bound how much of it there is, though not by what the machines can carry.
 
-**Test.** `TestABacklogOfOver30SecondsArrivesWhole`, in the simulator, demands that all 1,019 messages arrive. About 800 are late, and the checker still counts them so.
+**Test.** `TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`, in the simulator, is expected to fail. It demands that all 1,019 messages arrive, and about 800 are late. The checker still counts them as late.
 
 **Cost.** None.
 
-**Limit.** If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU.
+**Known issue.** If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU.

@@ -11,7 +11,7 @@ State: fixed. What is left is [RC1](RC1.md).
 **Fix.** A member has one ping at a time, and ten times what its last answer took, both to answer and to rest. Once a stream has waited 30 s the members take turns, so that each is pinged every 24 s, and all at once if one falls silent.
 With 0.4 of a core the slowest message of that run takes 189 s, of which 170 are the partition, where it took 225. With 0.15 about half have arrived after five minutes.
 
-**Test.** `TestAClientThatWaitsLongPingsRarely`, which finds 791 pings in four minutes without the fix. `TestABacklogOfOver30SecondsArrivesWhole` demands that the backlog drains with 0.25 of a core.
+**Test.** `TestAClientThatWaitsLongPingsRarely`, which finds 791 pings in four minutes without the fix. `TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal` demands that the backlog drains with 0.25 of a core.
 
 **Cost.** A client that has waited long notices a power loss later, by 6 s on average and by up to 14: [RC4](RC4.md).
 

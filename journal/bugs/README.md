@@ -5,7 +5,7 @@ What the design cannot do is in [the limits](../../docs/limits.md).
 
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
 
-**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. A limit that can lose mail or answer wrongly moves to that group, and any other is in [the list of what cannot be fixed](../impossible.md#waits-and-refusals).
+**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. A limit that can lose mail or answer wrongly moves to that group.
 To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`, which holds the three together, and writes the files' titles into [the known issues](../../README.md#known-issues).
 
 ## Lost mail and wrong answers
@@ -18,6 +18,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [AD3](AD3.md): A restore of a section lets a removed device back in, until a Go client that has seen the removal starts. (`TestARestoreUndoesNoRemoval`)
 - [WX15](WX15.md): If two machines change devices at once and both stop halfway, mail is delivered that no device can open until `devices --unlock`. (`TestALetterIsOpenThoughRivalChangesAreLeftUnfinished`)
 - [WX38](WX38.md): A job that is retried while no queue runs is misplaced in its group by as much as the clocks differ. (`TestARetriedJobKeepsItsPlaceThoughClocksDiffer`)
+- [RV4](RV4.md): If a client of your own discards mail without checking its heads, a hostile member with an expired key can stop that stream. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 
 ## Limits that can lose mail or answer wrongly
 
@@ -33,12 +34,19 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## A section stops, or refuses new mail
 
+- [KN11](KN11.md): A section that loses 9 of its 25 members for good, or more, gives no receipts until the anchors' operators run `lanternet rescue`. Mail that it has accepted may wait as long. (`TestASectionGoesOnThatHasLostTwelveOfTwentyFive`)
 - [HG74](HG74.md): If most of a section restarts while no neighbour has a quorum, it makes no key until one has, or the anchors' operators run `lanternet rescue`. If it was in a handover, or a member is away, even its own mail waits. `status` says so, and nothing is lost. (`TestMailIsInTimeThoughPowerFailsInAHandoverBesideAStoppedNeighbour`, `TestMailIsInTimeThoughPowerFailsJustBeforeASealBesideAStoppedNeighbour`, `TestASectionThatRestartsBesideDeadNeighboursMakesKeys`, `TestASectionThatRestartsBesideADeadMemberAndDeadNeighboursServes`)
 - [BJ6](BJ6.md): If five or more of 25 are dead or hostile, and they and those that restart before the next handover are over a third, the section gives no receipts though a quorum is up, until enough return or the restarted are started with `--without`, or the anchors' operators run `lanternet rescue`. One dead member is enough if it and those that return with old or empty disks are over a third. One that returns by a restart counts as restarted. If the section is in a handover then, which hostile members can arrange, its mail cannot be read meanwhile either. Likewise no tickets are issued if one anchor of four is silent when another restarts by itself. `status` names them, and nothing is lost. (`TestASectionOutlivesASilentThirdAndOneRestart`, `TestASectionOutlivesOneDeathAndAThirdOfItsDisks`)
 - [RB1](RB1.md): If every disk of a section is restored from before its last handover, and its neighbours know the later key, the section stops until a disk with that key's state returns, or until that key has expired and the anchors' operators have run `lanternet rescue`. That does not help if the disks are from before a split or a merge. (`TestASectionThatHasLostItsLatestRootTakesMailAgain`)
 - [HG89](HG89.md): If three of four anchors were away while a section changed and then stopped, `rescue` at those can call it disputed, until their operators give `--node` the anchor that stayed. Nothing is lost. (`TestThreeAnchorsReturnToAStoppedNetwork`)
+- [HG116](HG116.md): Without `--wait`, if a key expires or is replaced before enough operators have run `lanternet checkpoint`, all must sign again. The command says so, and nothing is lost. (`TestCheckpointWithAFileSaysThatTheKeyHasChanged`)
+- [BJ5](BJ5.md): A new network's section of 25 begins only once 21 of its founders are up, so five that are absent or hostile keep it waiting until the others are started with `--without`, or the anchors' operators run `lanternet rescue`. `status` names them, and nothing is lost. (`TestASectionIsFoundedBesideASilentThird`)
 - [DX4](DX4.md): With 3 GiB of mail that nobody reads, a stranger can make a section refuse new senders until its operators give it more disk, and with a hostile member of any section, or very many identities, refuse all. Nothing is lost, but what a section had accepted before it heard waits for that room. (`TestMailThatNobodyReadsDoesNotStopOtherMail`)
+- [RM2](RM2.md): A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost. (`TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`)
 - [K30](K30.md): Sending is free, so a flood of valid mail slows a section, and from many hundreds of addresses makes it refuse honest mail for as long as it lasts. That is before acceptance, so nothing is lost. (`TestAFloodOfValidMailTurnsNobodyElseAway`)
+- [K26](K26.md): If a section is cut off or switched off for over about five hours, its mail waits until the anchors' operators run `lanternet rescue`. None is lost. (`TestAnOutageLongerThanAKeysLifeHealsByItself`)
+- [K27](K27.md): If the holders of the offline keys do not renew the network file before it expires, no new client or node can start, and no expired section can be revived, until they do. If they have lost those keys, that is for good. (`TestANewClientStartsAfterTheNetworkFileHasExpired`)
+- [K24](K24.md): Hostile members and failed ones count toward the same third. A section with a full hostile third stops when one more member fails, until that one returns. (`TestASectionOutlivesAHostileThirdAndOneCrash`)
 - [RM1](RM1.md): In a section that is full, a hostile member can add 768 KiB to every disk at each handover, and all that it has gathered if so many honest members are slow that a quorum needs its report, or to a member that catches up from it. Nothing is lost, but a disk that fills so [makes its node wait](RM4.md). (`TestAReportThatAQuorumNeedsFillsNoDisk`)
 - [DK5](DK5.md): If something else keeps taking all the room that is freed on a node's disk, or a handover brings more than the disk holds, the node uses up what it has set aside and then waits for room, as if it were paused; a file system that reports a full disk only at a sync still stops it. Nothing is lost, but if that befalls over a third of a section, its mail cannot be read meanwhile. (`TestAStoreGoesOnForGoodWithoutAnyRoom`)
 - [EG2](EG2.md): If a bug made a node panic on its own stored mail or keys at every start, it would keep its data, log the panic and refuse calls until its program was mended. No such bug is known. (`TestAPoisonedRecordDoesNotKeepANodeDown/a_message`)
@@ -48,6 +56,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [US1](US1.md): A client that is put back to a backup in the middle of a file can wait for good, if its section holds later parts that it never delivers. The file stays saved, and later mail to that recipient waits behind it. (`TestARestoredFileDoesNotWaitForItsReader`)
+- [KN12](KN12.md): After about four million random keys a gateway answers 429 for good, even if all were deleted, until it is given a new key log. (`TestDeletedRandomKeysNeverFillTheLog`)
 - [GX13](GX13.md): Once 16 removed devices have read a waiting letter, a device's flush waits until the other devices have read it. (`TestMailLeavesThoughRemovedDevicesFillItsCursors`)
 
 ## A node stays down or out
@@ -84,6 +93,8 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 - [SD6](SD6.md): Hostile members that dawdle can slow one client's large mail to about 60 kB a second, so a burst of over 2 MB can take over 30 s. Nothing is lost. (`TestABurstIsInTimeBesideADawdlingThird`)
 - [LS3](LS3.md): If several clients of one identity write to one recipient at once, each may wait for the others' receipts in turn. Beside a merge and a hostile third, that has made mail take just over 30 s. Nothing is lost. (no test)
 - [HG99](HG99.md): At 512 kbit/s or less, a gateway with many identities or in a full-sized section can read two or three times more slowly than its line allows. Nothing is lost. No fix has been tried. (`TestManyClientsStartOnASlowLineWithLittleWaste`)
+- [RC2](RC2.md): If more mail piles up during an outage than the nodes can carry in 30 s, some of it arrives later than 30 s after the healing. No fix is possible but more CPU. (`TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal`)
+- [LA2](LA2.md): A hostile leader that carries its accomplices' mail promptly can keep its place, and make other mail take a few seconds. That still arrives within the 30 s. Its members cannot tell it from an honest leader with hostile destinations. (`TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice`)
 - [LA5](LA5.md): A badly placed member can take the lead by claiming to be central, and mail then takes about 0.3 s longer. (`TestALeaderThatOnlyClaimsToBeCentralCostsAtMostHalfAsMuchAgain`)
 - [K45](K45.md): On full machines an honest leader that is 16 s late is passed over, and a burst for a section that is cut off may not all be accepted until it is back. These cost time and traffic, and no mail. (`former_demands_test.go`)
 - [LA1](LA1.md): Two hostile members together can make the nodes on a route carry a few hundred copies of each junk packet that they send, of up to 128 KiB, which can slow mail there. One alone cannot. (`TestTwoMembersCannotSendAnyNumberOfWidePackets`)
@@ -95,6 +106,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## Lesser ones
 
+- [DK7](DK7.md): If an anchor loses its disk, all the others that it can reach have restarted too, and none of them honestly remembers a ticket, that ticket's address can hold more tickets than it has slots, for a week. A network's only anchor needs only to lose its disk. No mail is at risk from that alone. (`TestAnchorsThatAllRestartSignNoSlotTwice`)
 - [LD16](LD16.md): If two revisions of the network file were signed with one number, a node that got its ticket under one may not be admitted where members had the other, even after the next revision, until its ticket expires or that revision retires. No mail is at risk. (`TestATicketUnderARivalRevisionCountsEverywhereAfterTheCure`)
 - [K19](K19.md): A stranger can have a node, or a client that is salvaging mail, open connections to public addresses of the stranger's choice, and a TypeScript client, by a name, to private ones too. A node sends only the start of a TLS handshake, and no mail is at risk. (`TestAStrangerCannotAimANodesConnections`)
 - [HG120](HG120.md): A member can hold three copies of mail between two addresses of its own section, until its next sweep. That costs only disk. (`TestAMergeLeavesNoThirdCopyOfMail`)

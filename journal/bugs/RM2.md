@@ -1,6 +1,6 @@
 # RM2. Identities that were made known beforehand can keep everyone from opening a stream
 
-State: limit. [Its argument has been challenged](../impossible.md#waits-and-refusals), and stands.
+State: open.
 
 **Found by.** A developer who was fixing or checking other bugs in this area.
 
@@ -8,9 +8,9 @@ State: limit. [Its argument has been challenged](../impossible.md#waits-and-refu
 
 **Cause.** A head is kept for 60 hours, and for good if its stream [has no date](../closing.md), identities are free, and an identity that is known may always have 64 KiB of heads. [RM5](RM5.md) was the quicker way.
 
-**Limit.** A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost.
+**Known issue.** A hostile member, or more slowly a stranger, can open some two million streams in a section, after which nobody there can open another for 60 hours or, if those have no date, until the operators give more disk. Streams that are open go on, and nothing is lost.
 
-**Test.** `TestASectionThatIsFullOfStreamsRefusesANewOne`, in `internal/protocol/core`.
+**Test.** `TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams`, which is expected to fail.
 
 No fix is possible while streams are free and are never forgotten, for the reason that [DX4](DX4.md) gives. A share for each member would only send the attacker to the other members' entrances.
 

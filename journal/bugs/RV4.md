@@ -1,6 +1,6 @@
-# RV4. An invented acknowledgement can stop a stream
+# RV4. An invented acknowledgement can stop a stream, if a client of your own discards unchecked heads
 
-State: fixed. The rest of [KN4](KN4.md). What stands for other people's clients is [a limit](../../docs/limits.md#sending-and-reading).
+State: open. It is fixed in the Go and TypeScript clients, and not in the nodes. The rest of [KN4](KN4.md).
 
 **Found by.** The test of [KN4](KN4.md).
 
@@ -25,6 +25,6 @@ Without headers it must, and stores from before KN4's fix have none. Nor has a m
 
 Taking such a release back only on the word of the source would protect any client. It has not been built.
 
-**Test.** `TestADiscardSignsNoInventedHead`, in `client`, and "a discard signs no invented head", in TypeScript. `TestAnInventedAckGetsNoReceipt`, in `internal/protocol/core`, plants the acknowledgement itself, and demands that the source keep its accepted mail.
+**Test.** `TestADiscardSignsNoInventedHead`, in `client`, and "a discard signs no invented head", in TypeScript. `TestAnInventedAckGetsNoReceipt`, in `internal/protocol/core`, plants the acknowledgement itself, and demands that the source keep its accepted mail. Its demand for a receipt is expected to fail.
 
 **Cost.** A discard's listing has 144 more bytes for each stream, and the client checks one signature for each stream that it drops at each member.

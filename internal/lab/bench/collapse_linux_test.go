@@ -40,11 +40,8 @@ func TestCollapse(t *testing.T) {
 			switch r := run(t, w, options); {
 			case name == "stale-sections" && r.Delivered < r.Sent:
 				knownbug.Expect(t, "CO4", onlyLate, violations(r))
-			case r.Pass:
-			case violations(r).Error() == "[late]":
-				t.Log("mail was late, as it must be if a backlog is more than 30 s of work: see journal/bugs/RC2.md")
-			default:
-				t.Error(violations(r))
+			case !r.Pass:
+				knownbug.Expect(t, "RC2", `^\[late\]$`, violations(r))
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	mostInFlight = 4 << 20
 	// A connection reads into the least buffer until that is filled, since thousands are idle.
 	leastBuffer, mostBuffer = 1 << 10, 64 << 10
+	// An arrival, and so a loss, is drawn for each piece of at most so many bytes.
+	pieceSize = 16 << 10
 )
 
 // delayed is a connection whose bytes take some time each way, and stay in order.
@@ -125,9 +128,11 @@ func (l *line) put(data []byte) bool {
 	if l.ended != nil {
 		return false
 	}
-	l.chunks, l.bytes = append(l.chunks, chunk{l.arrival(), bytes.Clone(data)}), l.bytes+len(data)
-	if len(l.chunks) == 1 {
-		l.alarm.Reset(time.Until(l.chunks[0].due))
+	for piece := range slices.Chunk(bytes.Clone(data), pieceSize) {
+		l.chunks, l.bytes = append(l.chunks, chunk{l.arrival(), piece}), l.bytes+len(piece)
+		if len(l.chunks) == 1 {
+			l.alarm.Reset(time.Until(l.chunks[0].due))
+		}
 	}
 	return true
 }

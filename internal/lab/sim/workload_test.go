@@ -134,16 +134,14 @@ func healBacklog(t *testing.T, cores float64, draw int64) *report.Report {
 }
 
 // The backlog is more than the machine can carry in 30 s.
-func TestABacklogOfOver30SecondsArrivesWhole(t *testing.T) {
+func TestABacklogOfAnySizeArrivesWithin30SecondsOfAHeal(t *testing.T) {
 	t.Parallel()
 	r := healBacklog(t, 0.25, 0)
 	late := r.ViolationCounts[judge.Late]
 	if delete(r.ViolationCounts, judge.Late); len(r.ViolationCounts) > 0 || r.Delivered != r.Sent {
 		t.Error("the backlog did not drain")
 	}
-	if late == 0 {
-		t.Errorf("none of %d messages was reported as late, so the machine is too large for this test", r.Sent)
-	}
+	knownbug.Expect(t, "RC2", "were late", knownbug.If(late > 0, "%d of %d messages were late", late, r.Sent))
 }
 
 // The calls that wait cost more than all that the machine has. This is `make heal`.

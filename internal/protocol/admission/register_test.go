@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -165,7 +166,7 @@ func TestAHostileAnchorCannotMakeUpThatASlotIsTaken(t *testing.T) {
 }
 
 // Those that are heard see just what they would after a power cut beside one dead anchor, or at the start of a network, when they must go on.
-func TestAnchorsThatAllRestartGoOnWithWhatTheyRemember(t *testing.T) {
+func TestAnchorsThatAllRestartSignNoSlotTwice(t *testing.T) {
 	b, ip := newBench(t), ticket.IP{198, 51, 100, 1}
 	b.cut = absent
 	b.draws(b.certify(quorum.PublicKey{1}, ip, 3), forgetful)
@@ -174,9 +175,11 @@ func TestAnchorsThatAllRestartGoOnWithWhatTheyRemember(t *testing.T) {
 	b.start(hostile, kv.NewMemory())
 	b.start(forgetful, kv.NewMemory())
 	b.exchange()
-	if !b.draws(b.certify(quorum.PublicKey{2}, ip, 3), forgetful) {
-		t.Error("three anchors of four issue no ticket after a restart")
+	var err error
+	if b.draws(b.certify(quorum.PublicKey{2}, ip, 3), forgetful) {
+		err = errors.New("a second claim has been drawn for the slot")
 	}
+	knownbug.Expect(t, "DK7", "a second claim", err)
 }
 
 func TestAnAnchorGoesOnWithoutOneThatItsOperatorHasGivenUp(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/load"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
@@ -92,7 +93,7 @@ func TestAThirdsWordPassesOverNoLeaderAndOneMoreDoes(t *testing.T) {
 }
 
 // The leader serves the sender that is its accomplice, and relays nothing for the other.
-func TestALeaderThatRelaysForOneSenderKeepsItsPlace(t *testing.T) {
+func TestALeaderCannotKeepItsPlaceByRelayingForAnAccomplice(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 2).warm()
 	leader, victim := w.nodes[0], application("sender", 0)
@@ -110,9 +111,7 @@ func TestALeaderThatRelaysForOneSenderKeepsItsPlace(t *testing.T) {
 			t.Fatalf("the other sender's message %d has no receipt after 30 s", due)
 		}
 	}
-	if w.followers(w.nodes[1:seats], leader) == 0 {
-		t.Error("the leader is deposed on signs that a hostile destination can give of an honest one")
-	}
+	knownbug.Expect(t, "LA2", "still follow", knownbug.If(w.followers(w.nodes[1:seats], leader) > 0, "members still follow it"))
 }
 
 // They vote at once in one round of ten, so as to be asked, and otherwise as late as the leader will wait for them.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -135,9 +136,8 @@ func TestAnInventedAckGetsNoReceipt(t *testing.T) {
 			t.Errorf("a member of the source has dropped accepted mail, for a receipt of message %d", e.Released.Number)
 		}
 	}
-	if w.box(w.nodes[0], mail.Outbox, s).Held() == 0 {
-		t.Error("the source no longer holds the accepted message")
-	}
+	stuck := w.box(w.nodes[0], mail.Outbox, s).Held() > 0
+	knownbug.Expect(t, "RV4", "has no receipt", knownbug.If(stuck, "the accepted message has no receipt"))
 }
 
 // The member has messages 3 to 6 as unverified, and the recipient has acknowledged the fourth.

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -317,14 +316,11 @@ func TestOneMemberCannotKeepKnownSendersFromOpeningStreamsWithFreshIdentities(t 
 }
 
 // The identities become known while there is room, and then each opens more.
-func TestASectionThatIsFullOfStreamsRefusesANewOne(t *testing.T) {
+func TestIdentitiesThatWereMadeKnownCannotKeepOthersFromOpeningStreams(t *testing.T) {
 	t.Parallel()
 	w, known := withFewOutboxes(t)
 	w.openPastTheEntrance(300, func(i int) *quorum.Secret { return identity("sleeper", i%50, 0) })
-	err := w.try(w.from(known, application("erin", 3), "next").write(1, 1))
-	if err == nil || !strings.Contains(err.Error(), "no room for another stream") {
-		t.Errorf("a new stream ends with %v", err)
-	}
+	knownbug.Expect(t, "RM2", "no room for another stream", w.try(w.from(known, application("erin", 3), "next").write(1, 1)))
 }
 
 // The flood is more than a member lets wait, and comes faster than its section's rounds end.

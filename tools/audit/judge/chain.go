@@ -19,7 +19,7 @@ func (v *Verdict) judgeChains() {
 	})
 	for _, s := range v.Graph.Steps {
 		v.counts["link "+s.Kind.String()]++
-		v.hold(Chained, s.Kind != spec.Refound || s.From.Register != 0, birth(s.Birth), "key %v was refounded with no rescue", s.From.Ref)
+		v.hold(Chained, s.Kind != spec.Refound || v.mayRefound(s), birth(s.Birth), "key %v was refounded with no rescue, or with no outage", s.From.Ref)
 		v.hold(OneSuccessor, len(v.Graph.Out[s.From.ID]) == 1, birth(s.Birth), "key %v has rival links", s.From.Ref)
 	}
 	for id, k := range v.Graph.Keys {
@@ -30,6 +30,13 @@ func (v *Verdict) judgeChains() {
 	v.judgeGenerations()
 	v.judgeForks()
 	v.judgeOwners()
+}
+
+// mayRefound reports whether the register had cause to refound a key: nodes had an outage while that was the latest.
+func (v *Verdict) mayRefound(s *spec.Step) bool {
+	return s.From.Register != 0 && slices.ContainsFunc(v.of[Outage], func(o *Event) bool {
+		return o.Machine == "" && o.At.After(birth(s.From.Birth).At) && o.Since.Before(birth(s.Birth).At)
+	})
 }
 
 func (v *Verdict) key(r spec.Ref) *spec.Key {

@@ -77,7 +77,9 @@ var inTheLab = map[string]planted{
 		key, link := r.loneLink(1)
 		r.add(Event{What: Root, Bytes: key}, Event{What: Link, Bytes: slices.Concat(key, link)})
 	}, Chained),
-	"a refounding": breaks((*record).refound, Chained),
+	"a refounding": breaks(func(r *record) { r.refound(0, time.Second) }, Chained),
+	"the register's refounding with no outage":  breaks(func(r *record) { r.refound(1, -time.Second) }, Chained),
+	"the register's refounding after an outage": breaks(func(r *record) { r.refound(1, time.Second) }),
 	"evidence under the plain sum": breaks(func(r *record) {
 		key, first := r.loneLink(1)
 		_, second := r.loneLink(2)
@@ -218,8 +220,13 @@ func (r *record) loneLink(after uint64) (key, link []byte) {
 }
 
 // refound adds a valid refounding of the lone key, by the stranger as the only anchor.
-func (r *record) refound() {
+// An outage ends so long after that key's birth.
+func (r *record) refound(register uint64, outage time.Duration) {
 	k, zeros := r.loneKey(), make([]byte, 32)
+	k.Register, k.Birth = register, k.Birth+uint64(time.Hour.Milliseconds()) // after the record's own outages
+	k = r.network.Named(*k)
+	end := birth(k.Birth).At.Add(outage)
+	r.add(Event{What: Outage, Since: end.Add(-time.Minute), At: end})
 	r.network.Anchors, r.network.Threshold = k.Roster, 1
 	child := *k
 	child.Generation, child.Refounded = k.Generation+1, k.Birth+r.network.Lifetime
