@@ -110,7 +110,7 @@ With leaves planted just before the kill, on 28 nodes, the old ending left 15 se
 
 ## A second review, of the release and all that followed it
 
-A model that wrote none of the changes read them, up to d78bc84a. It ran only the tests that it changed.
+A model that wrote none of the changes read them, up to d78bc84a. It ran little but the tests that it changed.
 
 | Change | Verdict | Now |
 |---|---|---|
@@ -124,7 +124,7 @@ A model that wrote none of the changes read them, up to d78bc84a. It ran only th
 | The test of ranks | **Still looser** than at 252d2197, for a stream that is certified and not accepted. No promised order is excused. | Unchanged |
 | Seeds 211 and 900299, and senders that never guess | **Still looser** as seeds. Scripts have each of the three cases. | Unchanged |
 | `make heal`'s and HG100's expected failures | **No looser against a worse product.** At 252d2197 they did not bound the lateness either, and each run must still deliver everything. They notice a partial cure later. | Unchanged |
-| CN1 at 4 Mbit/s | **No looser,** and weak: one seed, near its limit. | Unchanged |
+| CN1 at 4 Mbit/s | **No looser.** CI has one seed. Seeds 1 to 12 ran once, and all passed, in 15 to 28 s. | Unchanged |
 | The forecast's | **Still looser.** Its errors are stated for 260 machines, and were for 500. It is no evidence of a pass. | Unchanged |
 | The lab's delay line | **Looser** | A loss is drawn for each 16 KiB again. |
 | The lab's repeated question, a twinned anchor, a lost call's third round trip, the README's 25 nodes | **Still slightly looser.** The README's test follows the default of `up`. | Unchanged |
