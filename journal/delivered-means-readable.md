@@ -20,4 +20,6 @@ The receipt ended the letter, and the unlock was a debt beside it. Only `Sending
 
 A stream's window moves only with the unlock, so a stream that is bound by its window has up to half the speed to such devices. A letter that is written while an idle stream's unlock is on its way waits for that. Mail to other identities takes none of these steps.
 
+With the nodes and the sender on one busy core, in two runs each, a file of 16 MiB took 3.3 and 3.6 s, against 2.8 and 3.1 s before. 5,000 lines took 2.2 and 2.5 s, against 2.5 and 2.8 s. No line with a long round trip was measured.
+
 A letter whose unlock can never be sent has no receipt in its record, whose state is `unknown`.

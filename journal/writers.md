@@ -16,4 +16,8 @@ All three were kept by `Stream.Sender`. One key can act for two identities, or u
 | A hash that is the key itself for plain streams | Chosen. Plain mail costs nothing more, and keeps its stored keys. |
 | One order across a key's grants | Members would have to find outboxes under grants that they are not told. |
 
-A Go reader still parks letters by their key. That only keeps more order than is promised.
+## Why two grants are two senders
+
+A removal ends a device, and a later grant of its key begins another. One order for both has the faults of [one order for all devices](revoking-devices.md#options). Whoever held the old grant can have used up the ranks, and its uncertified messages stay in their outboxes for good, where later mail would wait behind them. In 16816792 that order was also why the new grant's mail hung, and TypeScript readers never kept it.
+
+So a letter under a new grant can be read before an unread one under the old. A Go reader of 16816792 kept those in order if the new letter had a guessed rank, and that is given up. It still parks letters by their key, which keeps some of it.
