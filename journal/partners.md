@@ -37,6 +37,13 @@ The records' keys say only what the command still owes: its report, and each rec
 
 **Cost.** Each recipient's first part, of up to 64 KiB, and a hash for each later part are in memory and in `client.db` from the start.
 The files of all recipients now move together, so the first is whole later than before.
+Four nodes and the command shared one core, with disks in memory. Each figure is one run, with the command's peak memory.
+
+| Message | 16816792 | Now |
+|---|---|---|
+| A text to 10,000 | 32 s, 115 MB | 21 s, 341 MB |
+| 100 kB to 500 | 11 s, 213 MB | 16 s, 186 MB |
+| 2 MB to 100 | 40 s, 67 MB | 45 s, 87 MB |
 
 ## Figures
 

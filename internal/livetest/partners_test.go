@@ -112,10 +112,12 @@ func (l *live) killOnceSaved(args ...string) {
 }
 
 // saveAsReleased leaves a message to many as release 16816792 does before any recipient's turn.
-func (l *live) saveAsReleased(secrets []*quorum.Secret, proofs, content string) {
+// It returns the place, and how the keys of its records start.
+func (l *live) saveAsReleased(secrets []*quorum.Secret, proofs, content string) (place quorum.Hash, keys string) {
+	place = l.open(client.Config{}).Records.NewPlace()
 	fields := map[string]any{
 		"format": 1, "size": len(content), "digest": quorum.Hash(sha256.Sum256([]byte(content))),
-		"place": l.open(client.Config{}).Records.NewPlace(),
+		"place": place,
 	}
 	var to, receipts []string
 	for i, secret := range secrets {
@@ -128,6 +130,7 @@ func (l *live) saveAsReleased(secrets []*quorum.Secret, proofs, content string) 
 	dir := filepath.Join(l.sendState(), "mailings", "1799570400-"+rand.Text())
 	l.check(errors.Join(err, os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "content"), []byte(content), 0o600),
 		os.WriteFile(filepath.Join(dir, "mailing.json"), text, 0o600)))
+	return place, "mailing:" + filepath.Base(dir) + ":"
 }
 
 // The backup is made once the message is saved, by this build or by the release. More is sent before it is put back.
@@ -159,17 +162,22 @@ func partnersGetNothingTwiceFromABackup(l *live) {
 	l.allHave(secrets[1:], "hello", "notice", file, "notice", file)
 }
 
-// The release's message is listed, and keeps its place before a correction. Then a backup brings its directory back.
+// One recipient has had its turn. The release's message is listed, and keeps its place before a correction.
+// Then a backup brings its directory back.
 func partnersGetWhatTheReleaseHasSaved(l *live) {
-	secrets, stale := l.partners(3), l.TempDir()
+	own, secrets, stale, proofs := l.name("me", "0"), l.partners(3), l.TempDir(), l.TempDir()
 	l.lanternet(0, "", "send", "p0", "hello")
-	l.saveAsReleased(secrets, l.TempDir(), "closed")
+	place, keys := l.saveAsReleased(secrets, proofs, "closed")
+	released, first := l.open(client.Config{Secret: own, Dir: l.sendState(), Hold: true}), client.IdentityOf(secrets[0])
+	_, err := released.Records.QueueAt(l.ctx, keys+first.String(), place, first, mail.Envelope{}, strings.NewReader("closed"))
+	l.check(errors.Join(err, released.Close()))
 	mailings := filepath.Join(l.sendState(), "mailings")
 	l.check(os.CopyFS(stale, os.DirFS(mailings)))
 	listed, _ := l.lanternet(0, "", "sent", "--state", "pending")
 	l.contains(listed, " p0 ", " p1 ", " p2 ")
 	l.lanternet(0, "", "send", "p2", "open")
 	l.lanternet(0, "", "send", "--resume")
+	l.lanternet(0, "", "verify", filepath.Join(proofs, "p0.json"), "--to", "p0")
 	l.check(os.CopyFS(mailings, os.DirFS(stale)))
 	l.lanternet(0, "", "send", "--resume")
 	l.allHave(secrets[:1], "hello", "closed")
