@@ -323,6 +323,7 @@ type Lack string
 const (
 	LacksMail    Lack = "mail"
 	LacksHistory Lack = "history" // the links back to the first key
+	LacksStamps  Lack = "stamps"  // of an anchor, or of a sole anchor's mirror
 )
 
 // Awaited is what stands between a node and its next ticket.

@@ -185,16 +185,21 @@ func (m *AskLogged) Code(c *wire.Coder) { m.After.Code(c) }
 type Logged struct {
 	After  LoggedID
 	Stamps []LoggedID
+	// Refilling says that the sender has itself yet to read enough others, so its log and archive may lack anything.
+	Refilling bool
+	Archived  uint64 // the sealed and closed logs of which the sender has a whole copy
 }
 
 // Code implements the canonical encoding.
 func (m *Logged) Code(c *wire.Coder) {
 	m.After.Code(c)
 	wire.List(c, &m.Stamps, LogFanout)
+	c.Bool(&m.Refilling)
+	c.Uint(&m.Archived)
 }
 
 // LogSegment is the stamps that take the log of a network's only anchor from one head to another.
-// One without stamps has no signature, and only asks a mirror for its Mirrored.
+// One without stamps has no signature. It asks a mirror for its Mirrored, and its head has only the size of the log.
 type LogSegment struct {
 	After, Head chain.LogHead
 	Stamps      []LoggedID

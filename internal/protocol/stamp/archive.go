@@ -70,6 +70,16 @@ func (a *archive) wanted() []chain.LogHead {
 // serves reports whether the node can give others a log, from the archive or from its own.
 func (a *archive) serves(head chain.LogHead) bool { return a.holds(head) || a.own.startsWith(head) }
 
+// served counts the wanted logs that the node serves. Those are at least as many as it has held.
+func (a *archive) served() uint64 {
+	return uint64(len(slices.DeleteFunc(a.wanted(), func(head chain.LogHead) bool { return !a.serves(head) })))
+}
+
+// fetching reports whether the node has a part of some log, and so knows that another holds the rest.
+func (a *archive) fetching() bool {
+	return slices.ContainsFunc(a.copies, func(c *copying) bool { return len(c.open) > 0 })
+}
+
 // held returns the logs that the node serves, and that the others should have too.
 // Nodes may differ in which closed logs they keep of an owner who has reached maxClosings, so those are left out.
 // So are the logs of a revision that has a rival, which the rival's holders do not take.

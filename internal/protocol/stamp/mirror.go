@@ -18,7 +18,18 @@ type mirror struct {
 	mirrorState
 	returning *returning // or nil, while the mirror follows the anchor
 	relieved  bool       // so it waits to be asked
+	phase     mirrorPhase
+	goal      int64 // the least size that the anchor has named, while the mirror is catching up
 }
+
+// mirrorPhase is how far a mirror has come since the node's start, when its disk may have been old or empty.
+type mirrorPhase uint8
+
+const (
+	unasked mirrorPhase = iota
+	catchingUp
+	caughtUp // and it stays so, though the log grows and a revision adds to the archive
+)
 
 // mirrorState is stored with the segments.
 type mirrorState struct {

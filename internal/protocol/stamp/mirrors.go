@@ -43,6 +43,27 @@ func (ms *mirrors) remind() {
 	}
 }
 
+// polled notes the size of a log that its anchor has named.
+func (ms *mirrors) polled(m *mirror, size int64) {
+	switch {
+	case m.phase == unasked:
+		m.phase, m.goal = catchingUp, size
+	case ms.behind(m):
+		m.goal = min(m.goal, size)
+	default:
+		m.phase = caughtUp
+	}
+}
+
+func (ms *mirrors) behind(m *mirror) bool {
+	return m.phase == catchingUp && (m.head.Size < m.goal || ms.archive.fetching())
+}
+
+// lack reports whether the node has yet to copy what the anchor of its section had when the node started.
+func (ms *mirrors) lack() bool {
+	return slices.ContainsFunc(ms.all, func(m *mirror) bool { return ms.behind(m) && ms.archive.section.Lists(m.owner.Key) })
+}
+
 // receive takes a sole anchor's message, and reports whether the sender is one.
 func (ms *mirrors) receive(from quorum.PublicKey, message peer.Message) bool {
 	i := slices.IndexFunc(ms.all, func(m *mirror) bool { return m.owner.Key == from })
@@ -55,6 +76,7 @@ func (ms *mirrors) receive(from quorum.PublicKey, message peer.Message) bool {
 	case *peer.LogSegment:
 		answer = m.take(message)
 		if len(message.Stamps) == 0 {
+			ms.polled(m, message.Head.Size)
 			ms.closer.ask(m.owner.Contact)
 			ms.archive.sync([]chain.Contact{m.owner.Contact})
 		}

@@ -99,7 +99,12 @@ func (p *primary) poll(except ...chain.Contact) {
 	p.polled = p.own.size()
 	maps.DeleteFunc(p.synced, func(node quorum.PublicKey, _ *peer.Mirrored) bool { return !p.isMirror(node) })
 	skip := func(n chain.Node) bool { return slices.Contains(except, chain.Contact{Key: n.Key}) }
-	p.env.SendAll(slices.DeleteFunc(p.mirrors(), skip), new(peer.LogSegment))
+	p.env.SendAll(slices.DeleteFunc(p.mirrors(), skip), p.question())
+}
+
+// question asks a mirror how far it is, and tells it how far the log is.
+func (p *primary) question() *peer.LogSegment {
+	return &peer.LogSegment{Head: chain.LogHead{Size: p.own.size()}}
 }
 
 // upToDate returns those of some nodes whose last word was that they have the whole log, and so many of the archive.

@@ -1,6 +1,7 @@
 package stamp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -20,15 +21,27 @@ const unsealedFor = chain.RevisionLifetime + chain.RevisionNotice
 // recovery refills the log of an anchor that has started again, since its disk may be old or empty.
 // Without that, anchors that lost their disks one after another would lose every stamp that is not yet sealed.
 type recovery struct {
-	env *env.Env
-	own ownLog
+	env     *env.Env
+	own     ownLog
+	archive *archive
 	// since is just before the last stamp that the log had at the start.
 	since time.Time
-	begun map[quorum.PublicKey]bool // since the start, by signer
+	begun map[quorum.PublicKey]*reading // since the start, by signer
 }
 
-func newRecovery(e *env.Env, own ownLog) recovery {
-	r := recovery{env: e, own: own, begun: map[quorum.PublicKey]bool{}}
+// reading is what another anchor has shown in this run.
+type reading struct {
+	heard     time.Time // its last page, or the first question
+	refilling bool      // at any of its pages, so its end is not the end of all that it has confirmed
+	archived  uint64
+	gave      bool // a stamp that the log lacked
+}
+
+// silentAfter is how long an anchor is waited for that sends no page. The archive asks for a lost one within two syncs.
+const silentAfter = 3 * syncEvery
+
+func newRecovery(e *env.Env, own ownLog, archive *archive) recovery {
+	r := recovery{env: e, own: own, archive: archive, begun: map[quorum.PublicKey]*reading{}}
 	if size := own.size(); size > 0 {
 		r.since = timer.Earlier(own.entry(0, size).Latest, e.Now).Add(-2 * timely(e.Net))
 	}
@@ -116,10 +129,13 @@ func (r recovery) save(source chain.Anchor, p progress) {
 func (r recovery) begin() {
 	since := timer.Later(r.since, r.appointed())
 	for _, source := range r.others() {
-		if p := r.load(source); !p.reading && !r.begun[source.Signer] {
+		if r.begun[source.Signer] != nil {
+			continue
+		}
+		if p := r.load(source); !p.reading {
 			r.save(source, progress{peer.LoggedID{Time: since}, true, p.taken})
 		}
-		r.begun[source.Signer] = true
+		r.begun[source.Signer] = &reading{heard: r.env.Now}
 	}
 }
 
@@ -151,13 +167,67 @@ func (r recovery) ask() (reading bool) {
 
 // sufficient reports whether the anchors that have been read to their ends have every stamp that this one may have lost.
 func (r recovery) sufficient() bool {
-	others := r.others()
-	read := slices.DeleteFunc(r.others(), func(source chain.Anchor) bool { return r.load(source).reading })
-	return len(others) == 0 || enough(r.env.Net.Latest(), len(read))
+	return r.enough(func(source chain.Anchor) bool { return r.read(source) && !r.shown(source).refilling })
+}
+
+// whole is like sufficient, but the archive must also hold as many logs as each of those anchors.
+func (r recovery) whole() bool {
+	return r.enough(func(source chain.Anchor) bool { return r.copied(source) && !r.shown(source).refilling })
+}
+
+// lacks reports whether the anchor may have lost stamps that it has yet to get back.
+// If too few anchors answer, it goes on waiting only if its log has turned out to be behind, or is empty and unchecked.
+func (r recovery) lacks() bool {
+	if r.whole() {
+		return false
+	}
+	gave := slices.ContainsFunc(r.others(), func(source chain.Anchor) bool { return r.shown(source).gave })
+	unchecked := r.own.size() == 0 && !slices.ContainsFunc(r.others(), r.read)
+	return gave || unchecked || slices.ContainsFunc(r.others(), r.awaited)
+}
+
+func (r recovery) enough(counts func(chain.Anchor) bool) bool {
+	counted := slices.DeleteFunc(r.others(), func(source chain.Anchor) bool { return !counts(source) })
+	return len(r.others()) == 0 || enough(r.env.Net.Latest(), len(counted))
+}
+
+func (r recovery) shown(source chain.Anchor) *reading {
+	return cmp.Or(r.begun[source.Signer], new(reading))
+}
+
+func (r recovery) read(source chain.Anchor) bool { return !r.load(source).reading }
+
+func (r recovery) copied(source chain.Anchor) bool {
+	return r.read(source) && r.shown(source).archived <= r.archive.served()
+}
+
+// awaited reports whether an anchor has more to give, and is not silent.
+func (r recovery) awaited(source chain.Anchor) bool {
+	return !r.copied(source) && r.env.Now.Sub(r.shown(source).heard) < silentAfter
+}
+
+// hear notes that a node has sent a page of the archive.
+func (r recovery) hear(from quorum.PublicKey) {
+	if source, present := r.env.Net.Latest().AnchorAt(from); present {
+		r.shown(source).heard = r.env.Now
+	}
+}
+
+// settle counts the anchors that were refilling too, once no anchor has more to give.
+// Otherwise anchors that have started together would wait for each other.
+func (r recovery) settle() {
+	if slices.ContainsFunc(r.others(), r.awaited) {
+		return
+	}
+	for _, source := range r.others() {
+		r.shown(source).refilling = false
+	}
 }
 
 func (r recovery) serve(to chain.Anchor, m *peer.AskLogged) {
-	r.env.Send(to.Contact, &peer.Logged{After: m.After, Stamps: r.own.indexed(m.After)})
+	r.env.Send(to.Contact, &peer.Logged{
+		After: m.After, Stamps: r.own.indexed(m.After), Refilling: !r.whole(), Archived: uint64(len(r.archive.held())),
+	})
 }
 
 func (r recovery) take(source chain.Anchor, m *peer.Logged) {
@@ -165,11 +235,12 @@ func (r recovery) take(source chain.Anchor, m *peer.Logged) {
 	if !p.reading || m.After.ID != p.after.ID || !m.After.Time.Equal(p.after.Time) {
 		return
 	}
-	most := mostFromOne(r.env.Net, r.env.Now)
+	most, shown := mostFromOne(r.env.Net, r.env.Now), r.shown(source)
+	shown.heard, shown.refilling, shown.archived = r.env.Now, shown.refilling || m.Refilling, m.Archived
 	for _, stamp := range m.Stamps {
 		p.after = stamp
 		if p.taken < most && r.own.add(stamp) {
-			p.taken++
+			p.taken, shown.gave = p.taken+1, true
 			r.own.noteRecovered(stamp)
 		}
 	}
@@ -178,6 +249,7 @@ func (r recovery) take(source chain.Anchor, m *peer.Logged) {
 	if p.reading {
 		r.env.Send(source.Contact, &peer.AskLogged{After: p.after})
 	}
+	r.settle()
 }
 
 // mostFromOne is all that honest anchors can have logged by now.

@@ -40,6 +40,18 @@ func (s *Service) recovered() bool {
 	return (!inOffice(s.env) || s.recovery.sufficient()) && !s.primary.restoring()
 }
 
+// Lacks reports whether the node has yet to get back stamps that it may have held before its start.
+// Operators wait for that before they take the next disk away.
+func (s *Service) Lacks() bool {
+	if inOffice(s.env) && s.recovery.lacks() {
+		return true
+	}
+	if s.replicating() && (s.primary.restoring() || s.primary.behind(len(s.archive.held()))) {
+		return true
+	}
+	return s.mirrors.lack()
+}
+
 func (s *Service) answerReports() {
 	s.env.Stop(&s.reports.timer)
 	for _, id := range s.reports.calls {

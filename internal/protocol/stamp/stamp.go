@@ -71,7 +71,7 @@ func New(e *env.Env, section Section) *Service {
 	s.primary = &primary{env: e, section: section, own: own, synced: map[quorum.PublicKey]*peer.Mirrored{}}
 	s.notary, s.archive = newNotary(e, own, s.primary), &archive{env: e, section: section, own: own}
 	s.closer = &closer{env: e, own: own, uplink: s.leader}
-	s.recovery = newRecovery(e, own)
+	s.recovery = newRecovery(e, own, s.archive)
 	if inOffice(e) && len(s.recovery.others()) > 0 {
 		s.beginRecovery()
 		e.Set(&s.syncing, 0, s.sync)
@@ -103,6 +103,7 @@ func (s *Service) Receive(from quorum.PublicKey, message peer.Message) {
 		s.mirrored(from, m)
 	case *peer.LogPage:
 		s.archive.takePage(from, m)
+		s.recovery.hear(from)
 	default:
 		sole := s.mirrors.receive(from, message)
 		anchor, present := s.env.Net.Latest().AnchorAt(from)
@@ -234,6 +235,13 @@ func (s *Service) Changed() {
 	}
 }
 
+// Restarted tells a mirror that has started again how long the log is, so that it need not wait for the next poll.
+func (s *Service) Restarted(member quorum.PublicKey) {
+	if s.replicating() && s.primary.isMirror(member) {
+		s.env.Send(chain.Contact{Key: member}, s.primary.question())
+	}
+}
+
 func (s *Service) beginRecovery() {
 	if inOffice(s.env) {
 		s.recovery.begin()
@@ -258,6 +266,7 @@ func (s *Service) resume() {
 }
 
 func (s *Service) sync() {
+	s.recovery.settle()
 	if !s.primary.restoring() {
 		s.closer.close()
 	}

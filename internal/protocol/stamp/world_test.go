@@ -52,7 +52,12 @@ func newWorld(t testing.TB) *world {
 
 func (w *world) Leader() chain.Contact            { return w.leader.env.Self }
 func (w *world) RivalRevisions() []chain.Revision { return w.rivals }
-func (w *world) Lists(node quorum.PublicKey) bool { return node == w.member.env.Self.Key }
+
+// Lists names the member to its leader, and a sole anchor to its mirrors.
+func (w *world) Lists(node quorum.PublicKey) bool {
+	anchors := w.Network.Latest().Anchors
+	return node == w.member.env.Self.Key || len(anchors) == 1 && node == anchors[0].Key
+}
 
 func (w *world) Seated() bool { return true }
 
