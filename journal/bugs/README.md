@@ -17,6 +17,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [LX11](LX11.md): A letter that is accepted in an outage stays locked for devices with their own keys until its sender returns. (`TestALetterThatIsAcceptedInAnOutageIsOpenWithoutItsSender`)
 - [AD3](AD3.md): A restore of a section lets a removed device back in, until a Go client that has seen the removal starts. (`TestARestoreUndoesNoRemoval`)
 - [WX15](WX15.md): If two machines change devices at once and both stop halfway, mail is delivered that no device can open until `devices --unlock`. (`TestALetterIsOpenThoughRivalChangesAreLeftUnfinished`)
+- [AD8](AD8.md): With the register, a key can be refounded twice if all three anchors that entered its successor are restored from backups, or one is beside a hostile one. (`TestAKeyIsRefoundedOnceThoughAllItsAnchorsAreRestored`)
 - [WX38](WX38.md): A job that is retried while no queue runs is misplaced in its group by as much as the clocks differ. (`TestARetriedJobKeepsItsPlaceThoughClocksDiffer`)
 - [RV4](RV4.md): If a client of your own discards mail without checking its heads, a hostile member with an expired key can stop that stream. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 

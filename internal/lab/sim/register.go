@@ -91,9 +91,32 @@ func (op *operator) standBy() {
 	mended := func() bool { return w.ledger.stalled() == nil && !w.deadlines.awaitsExpiry() }
 	if !mended() {
 		w.runUntil(params.Lifetime+3*register.Patience(w.Network)+Deadline, mended)
+		if anchor := op.doubtfulAnchor(); anchor != nil && !mended() && !w.failed() {
+			w.note("rescue order", "at", anchor)
+			w.orderAt(anchor, nil).Deliver()
+			w.runUntil(2*register.Patience(w.Network)+Deadline, mended)
+		}
 		// The anchors and the neighbours have the time that P4 allows, to hear of the new key.
 		w.runUntil(Deadline, func() bool { return len(op.lapses()) == 0 })
 	}
+}
+
+// doubtfulAnchor returns an honest anchor, if the anchors rightly leave refoundings to their operators. That takes one
+// that is out of work, and two others that have restarted, since those two may have been restored. See journal/bugs/HX2.md.
+func (op *operator) doubtfulAnchor() *Node {
+	var restarted []*Node
+	lacking := false
+	for _, anchor := range op.w.Network.Latest().Anchors {
+		if n := op.w.byKey[anchor.Key]; !n.fit() || n.attacking() {
+			lacking = true
+		} else if n.startedAt > 0 {
+			restarted = append(restarted, n)
+		}
+	}
+	if !lacking || len(restarted) < 2 {
+		return nil
+	}
+	return restarted[0]
 }
 
 // awaitsExpiry reports whether some section's restarted members rightly wait for the dead, until its key is refounded.

@@ -62,7 +62,10 @@ type Order struct {
 
 // Order does what `lanternet rescue` does, short of delivering the order. The operators cannot reach some nodes.
 func (w *World) Order(unreachable ...*Node) *Order {
-	anchor := w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return n.anchor && n.Up() })]
+	return w.orderAt(w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return n.anchor && n.Up() })], unreachable)
+}
+
+func (w *World) orderAt(anchor *Node, unreachable []*Node) *Order {
 	nodes := apis{w, unreachable}
 	o := &Order{survey: must(survey.Take(context.Background(), w.Network, nodes, anchor.Contact.API))}
 	o.Findings, _ = o.survey.Findings(context.Background(), w.Now())

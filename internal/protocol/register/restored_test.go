@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain/chaintest"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 )
 
@@ -87,6 +88,26 @@ func TestRestoredAnchors(t *testing.T) {
 			living = living.child(claim)
 		}
 	})
+}
+
+// All three signers of an entry are restored, so no anchor is left that could show it.
+func TestAKeyIsRefoundedOnceThoughAllItsAnchorsAreRestored(t *testing.T) {
+	a, s := known(t)
+	a.expire()
+	all, backups := a.all, map[*anchor]kv.Store{}
+	for _, n := range all {
+		backups[n] = n.Store.(*kv.Memory).Clone()
+	}
+	a.all = all[:3]
+	if kept := s.refounded(0b1111, 14*time.Minute, func() {}); kept != 0b1111 {
+		t.Fatalf("the first refounding keeps %b", kept)
+	}
+	a.all, a.answers = all, nil
+	for _, n := range all {
+		a.restart(n, backups[n])
+	}
+	kept := s.refounded(0b1110011, 14*time.Minute, func() {})
+	knownbug.Expect(t, "AD8", "a second refounding", knownbug.If(kept != 0, "a second refounding keeps %b", kept))
 }
 
 // The anchor was away for longer than a key lives, and no hearing comes, since the section's keys no longer expire.
