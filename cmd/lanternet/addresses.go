@@ -83,3 +83,28 @@ func (s *settings) checkAddresses() error {
 	}
 	return nil
 }
+
+// checkPorts refuses two listeners that would take the same address.
+func (s *settings) checkPorts() error {
+	listeners := []struct{ name, address string }{{"listen", s.peers}, {"api", s.api}, {"admin", s.admin}}
+	for i, a := range listeners {
+		for _, b := range listeners[i+1:] {
+			if collide(a.address, b.address) {
+				return fmt.Errorf("%s (%s) and %s (%s) have the same port", a.name, a.address, b.name, b.address)
+			}
+		}
+	}
+	return nil
+}
+
+// collide reports whether a process cannot listen on both of two addresses.
+func collide(one, other string) bool {
+	a, errA := net.ResolveTCPAddr("tcp", one)
+	b, errB := net.ResolveTCPAddr("tcp", other)
+	if errA != nil || errB != nil {
+		return false
+	}
+	everywhere := func(ip net.IP) bool { return ip == nil || ip.IsUnspecified() }
+	sameHost := everywhere(a.IP) || everywhere(b.IP) || a.IP.Equal(b.IP)
+	return sameHost && a.Port == b.Port && a.Port != 0
+}

@@ -18,6 +18,8 @@ import (
 // anchorTime is how long publish waits for an anchor.
 const anchorTime = 5 * time.Second
 
+const rivalsHint = `see "Rival revisions" in docs/operating.md`
+
 func (a *app) networkPublishCommand() *cobra.Command {
 	var url string
 	cmd := &cobra.Command{
@@ -36,7 +38,11 @@ func (a *app) networkPublishCommand() *cobra.Command {
 			if err := publish(ctx, api.NewRemote(api.NewTransport(), url), network); err != nil {
 				return err
 			}
-			if err := tellAnchors(cmd.Context(), anchors, network); err != nil {
+			switch err := tellAnchors(cmd.Context(), anchors, network); {
+			case errors.Is(err, mail.ErrConflict):
+				const text = "the node has taken revision %d, but not every anchor has, since one holds its rival:\n%w"
+				return fail(exitInvalid, fmt.Errorf(text, r.Number, err), rivalsHint)
+			case err != nil:
 				a.progress("warning: some anchors lack the revision yet, so draft the next from this node's file:\n%v", err)
 			}
 			return a.print(map[string]any{"number": r.Number, "id": network.LatestID()}, func(w io.Writer) {
@@ -48,10 +54,23 @@ func (a *app) networkPublishCommand() *cobra.Command {
 	return cmd
 }
 
+// hand gives a node a network's revisions. It is no conflict if the node refuses only earlier ones as rivals,
+// since the latest is then their cure.
+func hand(ctx context.Context, to api.Remote, network *chain.Network) error {
+	refusal := to.Revise(ctx, network.Revisions())
+	if !errors.Is(refusal, mail.ErrConflict) {
+		return refusal
+	}
+	if held, err := to.Network(ctx); err == nil && held.Knows(network.LatestID()) {
+		return nil
+	}
+	return refusal
+}
+
 func publish(ctx context.Context, to api.Remote, network *chain.Network) error {
-	switch err := to.Revise(ctx, network.Revisions()); {
+	switch err := hand(ctx, to, network); {
 	case errors.Is(err, mail.ErrConflict):
-		return fail(exitInvalid, errors.New("the node has another revision with one of these numbers, and has refused this one as its rival"), "see \"Rival revisions\" in docs/operating.md")
+		return fail(exitInvalid, errors.New("the node has another revision with one of these numbers, and has refused this one as its rival"), rivalsHint)
 	case errors.Is(err, mail.ErrSignature):
 		return fail(exitInvalid, err, "the node may belong to another network")
 	case err != nil:
@@ -75,7 +94,7 @@ func tellAnchors(ctx context.Context, anchors []chain.Anchor, network *chain.Net
 	errs := make([]error, len(anchors))
 	for i, anchor := range anchors {
 		telling.Go(func() {
-			if err := api.NewRemote(transport, anchor.API).Revise(ctx, network.Revisions()); err != nil {
+			if err := hand(ctx, api.NewRemote(transport, anchor.API), network); err != nil {
 				errs[i] = fmt.Errorf("the anchor at %s: %w", anchor.API, err)
 			}
 		})

@@ -208,6 +208,18 @@ func (s *settings) parse() (config node.Config, err error) {
 	return config, nil
 }
 
+// checkStart refuses settings that are well formed, but with which the node can never start.
+func (s *settings) checkStart(config node.Config) error {
+	if err := s.checkPorts(); err != nil {
+		return fail(exitUsage, err, "give each a port of its own")
+	}
+	err := config.Dir.CheckNetwork(config.Network)
+	if errors.Is(err, node.ErrOtherNetwork) {
+		return fail(exitUsage, err, "leave out the setting `network`, or give this network another --dir")
+	}
+	return err
+}
+
 func (s *settings) listen(config *node.Config) (err error) {
 	config.Peers, err = net.Listen("tcp", s.peers)
 	if err == nil {

@@ -94,6 +94,26 @@ func (f *finder) unreachable(host string) bool {
 	return f.public && (host == "localhost" || err == nil && inward.Addr(ip))
 }
 
+// CheckPublic returns ErrPrivate if the network is public, and the node was given a private endpoint or API's URL.
+// It opens no port, so it may run beside the node.
+func (c Config) CheckPublic(ctx context.Context) error {
+	if c.Endpoint == "" && c.APIURL == "" {
+		return nil
+	}
+	c.Network = c.Dir.WithRevisions(c.Network)
+	return newFinder(ctx, c, quorum.PublicKey{}).checkPublic(hostOf(c.Endpoint), c.APIURL)
+}
+
+func (f *finder) checkPublic(host, apiURL string) error {
+	if f.unreachable(host) {
+		return fmt.Errorf("%w: %s", ErrPrivate, host)
+	}
+	if api, err := url.Parse(apiURL); err == nil && f.unreachable(api.Hostname()) {
+		return fmt.Errorf("%w: %s", ErrPrivate, apiURL)
+	}
+	return nil
+}
+
 // find returns where the node is now.
 func (f *finder) find(ctx context.Context) (at core.Moved, err error) {
 	at = core.Moved{Endpoint: f.Endpoint, API: f.APIURL}
@@ -106,9 +126,6 @@ func (f *finder) find(ctx context.Context) (at core.Moved, err error) {
 	if err != nil {
 		return at, fmt.Errorf("endpoint: %w", err)
 	}
-	if f.unreachable(host) {
-		return at, fmt.Errorf("%w: %s", ErrPrivate, host)
-	}
 	if at.API == "" && f.API != nil {
 		scheme, address := "http://", f.API.Addr().(*net.TCPAddr)
 		if f.TLS != nil {
@@ -118,8 +135,8 @@ func (f *finder) find(ctx context.Context) (at core.Moved, err error) {
 			at.API = scheme + net.JoinHostPort(host, fmt.Sprint(cmp.Or(f.apiPort, address.Port))) // at the router
 		}
 	}
-	if api, err := url.Parse(at.API); err == nil && f.unreachable(api.Hostname()) {
-		return at, fmt.Errorf("%w: %s", ErrPrivate, at.API)
+	if err := f.checkPublic(host, at.API); err != nil {
+		return at, err
 	}
 	if max(len(at.Endpoint), len(at.API)) > chain.MaxEndpoint {
 		return at, fmt.Errorf("the endpoint and the API's URL may each have %d bytes at most", chain.MaxEndpoint)

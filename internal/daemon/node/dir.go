@@ -107,16 +107,27 @@ func writeKey(path string, secret *quorum.Secret, prepare func(draft *os.File) e
 // Network returns the network that the node belongs to.
 func (d Dir) Network() (*chain.Network, error) { return ReadNetwork(d.NetworkFile()) }
 
-// SaveNetwork ties the directory to a network, for good.
-func (d Dir) SaveNetwork(network *chain.Network) error {
+// ErrOtherNetwork says that a directory is tied to a network other than the one that was named.
+var ErrOtherNetwork = errors.New("belongs to another network")
+
+// CheckNetwork returns an error unless the directory is tied to a network, or to none yet.
+func (d Dir) CheckNetwork(network *chain.Network) error {
 	old, err := d.Network()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return ReplaceFile(d.NetworkFile(), network.File())
+		return nil
 	case err == nil && old.ID != network.ID:
-		return fmt.Errorf("%s belongs to another network, %q (%.8s)", d, old.Name, old.ID)
+		return fmt.Errorf("%s %w, %q (%.8s)", d, ErrOtherNetwork, old.Name, old.ID)
 	}
 	return err
+}
+
+// SaveNetwork ties the directory to a network, for good.
+func (d Dir) SaveNetwork(network *chain.Network) error {
+	if _, err := d.Network(); errors.Is(err, fs.ErrNotExist) {
+		return ReplaceFile(d.NetworkFile(), network.File())
+	}
+	return d.CheckNetwork(network)
 }
 
 func (d Dir) saveEndpoint(file []byte) error {
