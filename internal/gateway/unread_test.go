@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/protocol/keylog"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -89,7 +91,12 @@ func cutOff(t *testing.T, test func(*testing.T, *Gateway)) {
 		t.Skip("it searches for a log")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		g := open(t, offline(t))
+		config := offline(t)
+		// The system's resolver shares its work among goroutines, which a bubble forbids.
+		config.Client.Transport = &client.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return nil, errors.New("no node answers")
+		}}
+		g := open(t, config)
 		g.keys.reread = g.keys.awaitReading
 		test(t, g)
 		check(t, g.Close())
