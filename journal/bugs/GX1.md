@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** Nothing of the client's is called under a lock that its callbacks take. The withdrawal finds its message first. `/livez` now takes those locks and the client's, and answers 503 if that takes 5 s.
 
-**Test.** `TestEveryRouteAtOnce`, which has real nodes and runs under the race detector, and `TestAGatewayWhoseWorkStandsStillIsNotLive`.
+**Test.** `TestNoCallKeepsTheClientsCallbacksWaiting` forces the meeting. See also `TestEveryRouteAtOnce`, which has real nodes and runs under the race detector, and `TestAGatewayWhoseWorkStandsStillIsNotLive`.
 
 **Cost.** None.
