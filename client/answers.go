@@ -60,6 +60,7 @@ func (l *Letter) checkedConfirmation(network *chain.Network) *mail.Confirmation 
 //
 // The reply is ordinary mail too: Receive yields it, and it stays in the mailbox until it is acknowledged there. The
 // wait needs no Receive, and holds none up. It misses a reply that only another client has read, and has acknowledged.
+// Of the answers that this Client has yielded, it keeps the latest 64 MiB from those to whom it has written.
 // Ack takes the reply only once the application has been given all the mail before it in its stream.
 func (c *Client) AwaitReply(ctx context.Context, from Identity, id quorum.Hash) (Letter, error) {
 	return c.answers().take(ctx, replyTo(from, id), (*answers).await)

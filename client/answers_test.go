@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,8 +90,7 @@ func (w *world) countServed() *atomic.Int64 {
 
 // Nobody acknowledges these answers, so each wait finds all the earlier ones in the mailbox.
 func TestAWaitReadsNoAnswerAgain(t *testing.T) {
-	type wait func(*client.Client, context.Context, client.Identity, quorum.Hash) (client.Letter, error)
-	for name, wait := range map[string]wait{"await": (*client.Client).AwaitReply, "find": (*client.Client).FindReply} {
+	for name, wait := range answerWaits {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				const answers = 20
@@ -130,4 +132,81 @@ func TestAReplyBehindMailThatHasGoneSinceTheLastWaitIsAcknowledged(t *testing.T)
 		w.ack(c, w.awaited(c, 2))
 		w.holds(0)
 	})
+}
+
+type answerWait func(*client.Client, context.Context, client.Identity, quorum.Hash) (client.Letter, error)
+
+var answerWaits = map[string]answerWait{"await": (*client.Client).AwaitReply, "find": (*client.Client).FindReply}
+
+func TestALaterReplyIsNotTakenForTheFirst(t *testing.T) {
+	for name, wait := range answerWaits {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				sender, c := w.post(), w.open(client.Config{Secret: bob()})
+				w.answer(sender, 1, []byte("first"))
+				w.answer(sender, 2, noise(4<<20))
+				w.answer(sender, 1, []byte("second"))
+				w.answer(sender, 3, []byte("last"))
+				for _, err := range c.Drain(w.within(time.Hour)) {
+					w.must(err)
+				}
+				for _, other := range answerWaits {
+					_, _ = other(c, w.within(time.Minute), sender.Identity(), quorum.Hash{9})
+				}
+				reply, err := wait(c, w.within(time.Minute), sender.Identity(), quorum.Hash{1})
+				if w.must(err); string(reply.Payload) != "first" {
+					w.Errorf("the first reply is %q", reply.Payload)
+				}
+			})
+		})
+	}
+}
+
+func TestAWaitForAPassedReplyThatHasGoneGetsTheNext(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender, c := w.post(), w.open(client.Config{Secret: bob()})
+		w.answer(sender, 1, []byte("first"))
+		w.answer(sender, 2, noise(4<<20))
+		w.awaited(c, 2)
+		w.discardAll()
+		time.AfterFunc(20*time.Second, func() { w.answer(sender, 1, []byte("second")) })
+		if reply := w.awaited(c, 1); string(reply.Payload) != "second" {
+			w.Errorf("the reply is %q", reply.Payload)
+		}
+	})
+}
+
+func TestAWaitGetsAReplyThatItsOwnClientHasAcknowledged(t *testing.T) {
+	for name, onDisk := range map[string]bool{"files in memory": false, "files on disk": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				sender, c := w.post(), w.open(client.Config{Secret: bob(), FilesOnDisk: onDisk})
+				_, err := c.Send(w.within(time.Minute), sender.Identity(), []byte("?"))
+				w.must(err)
+				contents := [][]byte{[]byte("first"), noise(3 * mail.PartSize), noise(4 << 20)}
+				for i, content := range contents {
+					w.answer(sender, byte(i+1), content)
+				}
+				w.answer(sender, 1, []byte("second"))
+				var read []client.Letter
+				for letter, err := range c.Drain(w.within(time.Hour)) {
+					w.must(err)
+					read = append(read, letter)
+				}
+				w.ack(c, read...)
+				w.holds(1) // the question
+				for _, wait := range answerWaits {
+					for i, content := range contents {
+						reply, err := wait(c, w.within(time.Minute), sender.Identity(), quorum.Hash{byte(i + 1)})
+						w.must(err)
+						got, err := io.ReadAll(reply.Content())
+						w.must(errors.Join(err, c.Ack(reply)))
+						if !bytes.Equal(got, content) || !reflect.DeepEqual(reply.Message, read[i].Message) {
+							w.Errorf("reply %d is not the one that was read", i+1)
+						}
+					}
+				}
+			})
+		})
+	}
 }

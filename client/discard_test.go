@@ -33,3 +33,23 @@ func TestADiscardOutlastsACrashAfterItsAcknowledgements(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowReaderDropsWhatAnotherClientDiscards(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender, reader := w.post("1", "2", "3"), w.open(client.Config{Secret: bob()})
+		var got []string
+		for letter, err := range reader.Receive(w.within(time.Hour)) {
+			w.must(err)
+			if got = append(got, string(letter.Payload)); len(got) > 1 {
+				break
+			}
+			time.Sleep(time.Minute)
+			w.discardAll()
+			w.delivered(w.send(sender, "later"), time.Minute)
+			time.Sleep(15 * time.Second)
+		}
+		if got[1] != "later" {
+			w.Errorf("the reader yields %q", got)
+		}
+	})
+}

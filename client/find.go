@@ -34,8 +34,8 @@ type searches struct {
 func (a *answers) find(ctx context.Context, key clientcore.AnswerKey) (Letter, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if letter, kept := a.kept.Get(key); kept {
-		return letter, nil
+	if letter, kept, err := a.get(key); kept || err != nil {
+		return letter, err
 	}
 	w, begun := a.join(key), a.searches.begun
 	defer a.leave(key)

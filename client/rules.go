@@ -9,6 +9,7 @@ import (
 
 // Allows asks a quorum whether this identity has allowed a letter's sender. A confirmation tells its sender when the
 // letter was read, and can be shown to anyone, so a program that confirms by itself should ask this first.
+// The answer is no for a letter that has been discarded since it was read.
 func (c *Client) Allows(ctx context.Context, letter Letter) (bool, error) {
 	if !letter.isFor(c) {
 		return false, errForeignLetter

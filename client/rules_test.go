@@ -183,3 +183,15 @@ func TestOneAnswerSaysWhetherTheLettersInHandAreAllowed(t *testing.T) {
 		}
 	})
 }
+
+func TestADiscardedLetterIsNotToBeConfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		reader := w.open(client.Config{Secret: bob()})
+		w.must(reader.Allow(w.within(time.Minute), w.post("taken", "discarded").Identity()))
+		letters := w.expect(reader.Drain(w.within(time.Minute)), "taken", "discarded")
+		w.ack(reader, letters[0])
+		w.discardAll()
+		w.isAllowed(reader, letters[0], true)
+		w.isAllowed(reader, letters[1], false)
+	})
+}

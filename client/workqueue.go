@@ -18,7 +18,7 @@ const (
 	// maxHeld bounds the memory of the jobs that wait. It is about the default size of a mailbox, so while they are
 	// still in that, their senders are refused by the time that it is reached.
 	maxHeld = 256 << 20
-	// siftEvery is how often the section is asked whether jobs that fail have been discarded elsewhere.
+	// siftEvery is how often the section is asked whether jobs have been discarded elsewhere.
 	siftEvery = 10 * time.Second
 	// deadListTime is how long a queue's first job waits for the dead list to be read.
 	deadListTime = 5 * time.Second
@@ -146,10 +146,7 @@ func (q *WorkQueue) Run(ctx context.Context, letters iter.Seq2[Letter, error]) (
 		q.tasks.Wait()
 		err = errors.Join(err, q.c.sync())
 	}()
-	q.mu.Lock()
-	recorded := q.policy.Streams(false)
-	q.mu.Unlock()
-	q.tasks.Go(func() { q.keepSifting(recorded) })
+	q.tasks.Go(q.keepSifting)
 	if err := q.read(ctx, letters); errors.Is(err, ErrIncomplete) {
 		return q.windUp(ctx, err)
 	} else if err != nil {
@@ -232,6 +229,9 @@ func (q *WorkQueue) add(letter *Letter, deaths func() map[quorum.Hash]int) {
 		From: quorum.PublicKey(letter.From), Group: letter.Group, Size: letter.Content().Size(),
 		Provisional: letter.Incomplete || letter.Proof != BySection, Salvaged: letter.Proof != BySection,
 		Retried: letter.isCopy, Sent: letter.sentAt(),
+	}
+	if ends := letter.beforeGaps; len(ends) > 0 { // its last part may have been acknowledged already
+		j.Stream, j.Position.Number = ends[0].Stream, ends[0].Position.Number
 	}
 	isDead := q.hasDeadList() && !j.Provisional && deaths()[letter.ID()] > letter.Origin.Deaths
 	q.turn(func(now time.Time) { q.policy.Add(now, j, isDead) })
@@ -426,9 +426,9 @@ func (q *WorkQueue) lend(limit int) (jobs []*Job, again time.Time, changed <-cha
 	return jobs, again, q.changed
 }
 
-// keepSifting finds the discards that are made elsewhere, among jobs that keep failing. Its first round also asks about
-// some streams, to drop the records of jobs that left the mailbox while no queue ran.
-func (q *WorkQueue) keepSifting(streams []mail.Stream) {
+// keepSifting finds the discards that are made elsewhere, and drops the records of jobs that left the mailbox while no
+// queue ran.
+func (q *WorkQueue) keepSifting() {
 	for {
 		select {
 		case <-q.life.Done():
@@ -436,37 +436,34 @@ func (q *WorkQueue) keepSifting(streams []mail.Stream) {
 		case <-time.After(siftEvery):
 		}
 		q.mu.Lock()
-		streams = append(streams, q.policy.Streams(true)...)
-		full := q.policy.Held() >= q.room
+		streams, full := q.policy.Streams(), q.policy.Held() >= q.room
 		q.mu.Unlock()
 		if full {
 			q.c.config.Log.Warn("no more mail is read until workers finish some jobs, or their senders are blocked")
 		}
 		ctx, cancel := context.WithTimeout(q.life, siftEvery)
-		_ = q.ask(ctx, streams) // the next round tries again
+		numbers, _ := q.c.Acknowledged(ctx, streams) // the next round asks again about the rest
 		cancel()
-		streams = nil
+		q.turn(func(now time.Time) { q.warnOfGone(q.policy.Sift(now, numbers)) })
 	}
 }
 
 // sift lets go of the jobs in some streams that have left the mailbox.
 func (q *WorkQueue) sift(ctx context.Context, chosen func(mail.Stream) bool) error {
 	q.mu.Lock()
-	streams := q.policy.Streams(false)
+	streams := q.policy.Streams()
 	q.mu.Unlock()
-	return q.ask(ctx, slices.DeleteFunc(streams, func(s mail.Stream) bool { return !chosen(s) }))
-}
-
-func (q *WorkQueue) ask(ctx context.Context, streams []mail.Stream) error {
-	numbers, err := q.c.Acknowledged(ctx, streams)
+	numbers, err := q.c.Acknowledged(ctx, slices.DeleteFunc(streams, func(s mail.Stream) bool { return !chosen(s) }))
 	q.forget(numbers)
 	return err
 }
 
 func (q *WorkQueue) forget(numbers map[mail.Stream]uint64) {
-	q.turn(func(now time.Time) {
-		if count := q.policy.Forget(now, numbers); count > 0 {
-			q.c.config.Log.Warn("jobs that no worker has finished were discarded or acknowledged elsewhere", "count", count)
-		}
-	})
+	q.turn(func(now time.Time) { q.warnOfGone(q.policy.Forget(now, numbers)) })
+}
+
+func (q *WorkQueue) warnOfGone(count int) {
+	if count > 0 {
+		q.c.config.Log.Warn("jobs that no worker has finished were discarded or acknowledged elsewhere", "count", count)
+	}
 }

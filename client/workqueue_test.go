@@ -481,3 +481,17 @@ func TestADeadJobIsNoSentMessage(t *testing.T) {
 		w.lists(c, "")
 	})
 }
+
+func TestHealthyJobsEndWhenAnotherClientDiscardsThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("a1", "a2")
+		k := w.crew(w.open(client.Config{Secret: bob()}), client.WorkConfig{})
+		k.gets("a1/1")
+		w.discardAll()
+		time.Sleep(15 * time.Second)
+		if err := k.jobs["a1"].Finish(); !errors.Is(err, client.ErrJobEnded) {
+			w.Errorf("the discarded job is finished: %v", err)
+		}
+		k.gets()
+	})
+}

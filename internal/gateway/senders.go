@@ -40,12 +40,12 @@ func (g *Gateway) discard(ctx context.Context, sender client.Identity) error {
 	if err := g.client.Discard(ctx, func(from client.Identity) bool { return from == sender }); err != nil {
 		return err
 	}
-	return g.sift(ctx, sender)
+	return g.sift(ctx)
 }
 
 func (g *Gateway) block(ctx context.Context, sender client.Identity) error {
 	if err := g.client.Block(ctx, sender); err != nil {
 		return err
 	}
-	return g.sift(ctx, sender)
+	return g.sift(ctx)
 }

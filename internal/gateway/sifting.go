@@ -13,7 +13,7 @@ import (
 
 // A gateway fetches letters before its program takes them. Sifting lets go of those that have left the mailbox since.
 
-// firstPause follows a failure, and siftTime bounds a question about what can be let go.
+// firstPause follows a failure, and siftTime bounds a question about what can be let go, and parts two.
 const firstPause, siftTime = 100 * time.Millisecond, 10 * time.Second
 
 // discards says up to which number some streams have left the mailbox. Its zero value is ready for use.
@@ -45,22 +45,46 @@ func (d *discards) note(spans []client.Span) {
 func (d *discards) has(letter *client.Letter) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	number, known := d.numbers[letter.Message.Stream]
-	return known && letter.Position.Number <= number
+	return isAmong(letter, d.numbers)
 }
 
-// sift lets go of a sender's letters in the event stream that have been discarded. A work queue hears of discards
-// from its client.
-func (g *Gateway) sift(ctx context.Context, sender client.Identity) error {
+// isAmong reports whether a letter is within some streams' numbers. A late file's last part may have been acknowledged
+// before its other parts came.
+func isAmong(letter *client.Letter, numbers map[mail.Stream]uint64) bool {
+	number, known := numbers[letter.Message.Stream]
+	isLateFile := letter.Late && letter.Parts() > 1
+	return known && letter.Position.Number <= number && !isLateFile
+}
+
+// keepSifting finds the discards that other programs make, until ctx ends.
+func (g *Gateway) keepSifting(ctx context.Context) error {
+	for pause(ctx, siftTime) == nil {
+		g.siftWithin(ctx, siftTime)
+	}
+	return context.Cause(ctx)
+}
+
+func (g *Gateway) siftWithin(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_ = g.sift(ctx) // the next round tries again
+}
+
+// sift lets go of the letters in the event stream that have been discarded. A work queue sifts its own.
+func (g *Gateway) sift(ctx context.Context) error {
 	letters, _ := g.mailbox.after(0)
 	streams := map[mail.Stream]bool{}
 	for _, l := range letters {
-		if l.From == sender {
-			streams[l.Message.Stream] = true
-		}
+		streams[l.Message.Stream] = true
 	}
 	numbers, err := g.client.Acknowledged(ctx, slices.Collect(maps.Keys(streams)))
-	g.mailbox.gone.add(numbers)
+	gone := map[mail.Stream]uint64{} // leaves out most streams, since the gateway never forgets these
+	for _, l := range letters {
+		if isAmong(l.Letter, numbers) {
+			gone[l.Message.Stream] = numbers[l.Message.Stream]
+		}
+	}
+	g.mailbox.gone.add(gone)
 	g.metrics.held.Sub(float64(g.mailbox.remove(func(l heldLetter) bool { return g.mailbox.gone.has(l.Letter) })))
 	return err
 }

@@ -103,7 +103,7 @@ func gatewayDropsFetchedMailThatIsDiscarded(l *live) {
 	for i, c := range []struct {
 		method, path string
 		leases       bool
-	}{{"DELETE", "/mail", true}, {"PUT", "/block", true}, {"DELETE", "/mail", false}} {
+	}{{"DELETE", "/mail", true}, {"PUT", "/block", true}, {"DELETE", "/mail", false}, {"", "by a command", false}} {
 		name := fmt.Sprint("shop", i)
 		l.name(name, "00")
 		g := l.gateway(name, fmt.Sprint("--leases=", c.leases))
@@ -116,7 +116,11 @@ func gatewayDropsFetchedMailThatIsDiscarded(l *live) {
 		for !strings.Contains(string(g.fetch(http.StatusOK, "GET", "/metrics", "", nil)), "held_letters 20\n") {
 			time.Sleep(20 * time.Millisecond)
 		}
-		g.fetch(http.StatusNoContent, c.method, fmt.Sprint("/v1/senders/", spammer, c.path), "", nil)
+		if c.method == "" {
+			l.lanternet(0, "", "mailbox", name, "--block", spammer.String())
+		} else {
+			g.fetch(http.StatusNoContent, c.method, fmt.Sprint("/v1/senders/", spammer, c.path), "", nil)
+		}
 		l.lanternet(0, "", "send", name, "wanted")
 		if got := next().Text; got != "wanted" {
 			l.Errorf("%+v: the program gets %q", c, got)

@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `TestApplications/a_gateway_drops_fetched_mail_that_is_discarded`, and `TestLettersThatWereDiscardedMakeRoomForOthers`, in `client`.
 
-**Cost.** One more question to the section for each such call. Other fetched letters still come if another program discards them.
+**Cost.** One more question to the section for each such call. For the rest, see [WY2](WY2.md) and [WY3](WY3.md).

@@ -377,11 +377,19 @@ export function recall(section: Section, asker: Asker, streams: Stream[], signal
   return canvassAs(section, asker, { streams, reached, rules: true }, newTally, signal);
 }
 
-/** Learns whether a stream's sender is allowed. If the members differ for long, an honest one's word will do. */
-export function askAllowed(section: Section, identity: Identity, stream: Stream, signal?: AbortSignal): Promise<boolean | undefined> {
+/**
+ * Learns whether a stream's sender is allowed. If the members differ for long, an honest one's word will do.
+ * The answer is no if the message with the number `held` has left the mailbox.
+ */
+export function askAllowed(
+  section: Section, identity: Identity, stream: Stream, held: bigint | undefined, signal?: AbortSignal,
+): Promise<boolean | undefined> {
   return canvass(section, identity, { box: "inbox", streams: [stream], device: onlyDevice, acks: [], rules: true }, (roster) => {
-    const tally = tallyStanding(roster, "allowed", 1);
-    return (from, word) => tally(from, word)?.every(({ yes, no }) => yes >= witnesses(roster) && no < quorum(roster));
+    const [tally, gone] = [tallyStanding(roster, "allowed", 1), new Set<Hex>()];
+    return (from, word) => {
+      if (held !== undefined && (word.acknowledged[0] ?? 0n) >= held) gone.add(from);
+      return tally(from, word)?.every(({ yes, no }) => yes >= witnesses(roster) && no < quorum(roster) && gone.size < witnesses(roster));
+    };
   }, signal);
 }
 

@@ -15,8 +15,8 @@ export function onlookerOf(section: Section, identity: Identity, bulk: Bulk): On
   const [inbox, order] = [new Inbox(section, identity, new Map(), false, unlisted(false), bulk), new Order([])];
   const assembler = new Assembler(section.around.network.id, bulk, inbox.bindings);
   return {
-    async *read(signal) {
-      for await (const message of inbox.resume(order, signal)) {
+    async *read(signal, untilEmpty) {
+      for await (const message of inbox.resume(order, signal, untilEmpty)) {
         const letter = await assembler.open(message);
         if (letter) yield { ...letter, acknowledge };
       }

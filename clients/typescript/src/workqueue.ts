@@ -4,7 +4,7 @@
 // have ended, and only each sender's ended prefix is acknowledged. The loss of those records only repeats jobs.
 
 import { type DeadList, hasDeadList, NoDeadListError, type Original, originalOf } from "./deadlist.js";
-import { maxAttempts, shortReason } from "./envelope.js";
+import { maxAttempts, maxSingle, shortReason } from "./envelope.js";
 import { Gathering, gatherTime, placeRetried } from "./gathering.js";
 import { type Identity, parseIdentity } from "./identity.js";
 import { IncompleteError, type ReceiveOptions } from "./inbox.js";
@@ -25,7 +25,7 @@ const [maxHeld, jobOverhead] = [256 << 20, 512];
 /** How long the first job waits for the dead list to be read. */
 const deadListTime = 5_000;
 const buryPause = 10_000;
-/** How often the section is asked whether jobs that fail have been discarded elsewhere. */
+/** How often the section is asked whether jobs have been discarded elsewhere. */
 const siftEvery = 10_000;
 /** How long an incomplete drain waits for jobs that need only the network. */
 const windUpTime = 10_000;
@@ -214,12 +214,11 @@ export class WorkQueue {
     for (const entry of entries.filter(({ job }) => job).reverse()) this.start(this.end(entry)); // so that none is lent meanwhile
   }
 
-  /** Finds the discards that are made elsewhere, among the jobs of senders who have one that fails. */
+  /** Finds the discards that are made elsewhere. The last part of a late file may have been acknowledged before the others came. */
   private async keepSifting(): Promise<void> {
     const { signal } = this.life;
     for (await sleep(siftEvery, signal); !signal.aborted; await sleep(siftEvery, signal)) {
-      const fails = ({ job, pause, name }: Entry) => job && pause > 0 && name;
-      const entries = [...this.unacked.values()].map((set) => [...set]).filter((all) => all.some(fails)).flat();
+      const entries = [...this.unacked.values()].flatMap((set) => [...set]).filter(({ job }) => job && !(job.late && job.data.length > maxSingle));
       const streams = new Map(entries.map(({ place }) => [streamID(place.stream), place.stream]));
       const ask = (signal: AbortSignal) => this.client.gone([...streams.values()], signal);
       const numbers = await within(siftEvery, signal, ask).catch(() => []); // the next round tries again

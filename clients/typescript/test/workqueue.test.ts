@@ -6,6 +6,8 @@ import { RefusedError } from "../src/api.js";
 import {
   BadJobError, Client, Identity, IncompleteError, type Job, type Mail, memoryStore, type Network, type Options, parseNetwork, RetryError,
 } from "../src/index.js";
+import { streamID } from "../src/mail.js";
+import { Order } from "../src/order.js";
 import { startNetwork } from "./network.js";
 
 const text = ({ data }: { data: Uint8Array }) => new TextDecoder().decode(data);
@@ -216,6 +218,35 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
       throw new RetryError(3_600_000);
     }, { untilEmpty: true });
     assert.deepEqual(await bob.deadList.jobs(), []);
+  });
+
+  test("healthy jobs end once another client has discarded them", async (t) => {
+    const [bob, had] = [await open(t), [] as string[]];
+    await post(t, bob.identity, "a1", "a2");
+    const other = await open(t, { identity: bob.identity });
+    await bob.work(async (job) => {
+      had.push(text(job));
+      await other.discard(() => true);
+      await sleep(100_000, undefined, { signal: job.signal });
+    }, { untilEmpty: true });
+    assert.deepEqual(had, ["a1"]);
+  });
+
+  test("a slow reader drops what another client discards, and is not to confirm it", async (t) => {
+    const [bob, sender] = [await open(t), await open(t)];
+    const [other, to] = [await open(t, { identity: bob.identity }), bob.identity.toString()];
+    await bob.allow(sender.identity.toString());
+    await Promise.all(["1", "2"].map((number) => sender.send(to, number)));
+    const [letters, restarts] = [bob.receive(), t.mock.method(Order.prototype, "startOver")];
+    const first = (await letters.next()).value!;
+    assert.ok(await bob.allows(first));
+    await other.discard(() => true);
+    assert.ok(!(await bob.allows(first)));
+    await sender.send(to, "later");
+    const isOurs = (order: unknown) => (order as Order).handedOut.has(streamID(first.place.stream));
+    while (!restarts.mock.calls.some((call) => isOurs(call.this))) await sleep(100, undefined, { signal: t.signal });
+    assert.equal(text((await letters.next()).value!), "later");
+    await letters.return();
   });
 
   test("an incomplete drain works off its jobs, and a proved job replaces its salvaged twin", async (t) => {

@@ -450,28 +450,37 @@ func (q *WorkQueue[L]) Forget(now time.Time, numbers map[mail.Stream]uint64) (en
 	return ended
 }
 
-// Streams returns those of which the queue has jobs or records. With failing, it leaves out the records, and the
-// senders who have no job that has failed.
-func (q *WorkQueue[L]) Streams(failing bool) []mail.Stream {
-	streams := map[mail.Stream]bool{}
-	for _, jobs := range q.unacked {
-		if failing && !slices.ContainsFunc(jobs, (*Job[L]).isFailing) {
-			continue
+// Sift is Forget for numbers that may be only the queue's own acknowledgements. It does not remember those, since after
+// a rollback other letters can have the same numbers.
+func (q *WorkQueue[L]) Sift(now time.Time, numbers map[mail.Stream]uint64) (ended int) {
+	gone := map[mail.Stream]uint64{}
+	for stream, number := range q.pending {
+		if number <= numbers[stream] {
+			gone[stream] = numbers[stream]
 		}
+	}
+	return q.Forget(now, gone)
+}
+
+// Streams returns those of which the queue has records, or jobs that have not ended.
+func (q *WorkQueue[L]) Streams() []mail.Stream {
+	return slices.SortedFunc(maps.Keys(maps.Collect(q.pending)), compareStreams)
+}
+
+// pending yields the stream and the number of each such record and job, in any order.
+func (q *WorkQueue[L]) pending(yield func(mail.Stream, uint64) bool) {
+	for _, jobs := range q.unacked {
 		for _, j := range jobs {
-			streams[j.Stream] = true
+			if j.state != jobEnded && !yield(j.Stream, j.Position.Number) {
+				return
+			}
 		}
 	}
 	for _, saved := range q.saved {
-		if !failing {
-			streams[saved.stream] = true
+		if !yield(saved.stream, saved.number) {
+			return
 		}
 	}
-	return slices.SortedFunc(maps.Keys(streams), compareStreams)
-}
-
-func (j *Job[L]) isFailing() bool {
-	return j.state != jobEnded && j.lending.pause > 0 && !j.Provisional
 }
 
 // Flush ends a turn.

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternet/lanternet/internal/protocol/call"
@@ -33,6 +34,13 @@ type allowance struct {
 	allowed bool
 	asked   time.Time
 	upTo    uint64 // the stream's last letter that was in hand then
+	gone    uint64 // so far the stream had left the mailbox
+}
+
+// covers reports whether the answer is yes for a letter. It is no if the letter has left the mailbox, unless that was
+// by this reader's own acknowledgement.
+func (a allowance) covers(number uint64, own cursor) bool {
+	return a.allowed && (number > a.gone || number <= own.acked.Number)
 }
 
 // ruleTally counts the members that give one standing to the senders of a question's streams.
@@ -75,6 +83,16 @@ func (t *ruleTally) count(stream int) (members int) {
 	return members
 }
 
+// acknowledged returns a number up to which an honest member says that the first stream has left the mailbox.
+func (t *ruleTally) acknowledged() uint64 {
+	numbers := make([]call.Number, t.roster.Witnesses())
+	for _, word := range t.words {
+		numbers = append(numbers, word.Acknowledged[:min(len(word.Acknowledged), 1)]...)
+	}
+	slices.Sort(numbers)
+	return uint64(numbers[len(numbers)-t.roster.Witnesses()])
+}
+
 // ruleMailbox is mailboxFor for a task that changes the rules about a sender. Its identity's reading then need not
 // find that out.
 func (m *Machine) ruleMailbox(t *Task, id *Identity, sender quorum.PublicKey) mailbox {
@@ -108,7 +126,7 @@ func (a Allows) apply(m *Machine) {
 	in := m.inboxOf(a.Identity)
 	known := in.rules.allowances[a.Stream]
 	if a.Number <= known.upTo && m.now.Sub(known.asked) < allowanceTime {
-		*a.Allowed = known.allowed
+		*a.Allowed = known.covers(a.Number, in.cursors[a.Stream])
 		m.finish(a.Task, nil)
 		return
 	}
@@ -123,10 +141,11 @@ func (a Allows) apply(m *Machine) {
 		// If the members differ, an honest one's word will do: the rule is being made or undone, or some have no room for it.
 		yes := said.count(0)
 		answer.allowed = yes >= said.roster.Witnesses() && len(said.words)-yes < said.roster.Quorum()
+		answer.gone = said.acknowledged()
 		if changes == in.rules.changes {
 			in.rules.remember(a.Stream, answer)
 		}
-		*a.Allowed = answer.allowed
+		*a.Allowed = answer.covers(a.Number, in.cursors[a.Stream])
 		m.finish(a.Task, nil)
 	})
 }
