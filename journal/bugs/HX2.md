@@ -12,4 +12,4 @@ State: fixed.
 
 **Test.** `TestRestoredAnchorsRefoundNoKeyTwice` in `model`, and `TestRestoredAnchors`.
 
-**Cost.** If two anchors of four restart while a third is away, a key from before then is refounded only once that one returns, or by a rescue order. Revivals do not wait. The simulator's operators give that order in just this case, as in `--register --seed 10`. Three restored anchors are [AD8](AD8.md).
+**Cost.** If two anchors of four restart while a third is away, a key from before then is refounded only once that one returns, or on any rescue order from after its expiry. Revivals do not wait. The simulator's operators give that order in just this case, as in seeds 10 and 24 of `sim --register`. Three restored anchors are [AD8](AD8.md).

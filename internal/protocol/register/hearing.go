@@ -35,6 +35,7 @@ type hearing struct {
 
 	claim   *entry.Claim     // that the members have decided, if the anchor has been shown one
 	ordered *chain.Statement // a refounding that the operators have signed for
+	vouched bool             // they have signed, since the expiry, that the key has stopped
 	stall   *stall
 	askers  quorum.Seats // members that wait for the outcome
 
@@ -135,11 +136,11 @@ func (h *hearing) inquired() bool {
 	return h.joined.Len() == len(h.anchors.Anchors) || h.env.Now.Sub(h.opened) >= inquiry
 }
 
-// remembers reports whether no entry of the key can be hidden from this anchor by disks that were restored.
+// remembers reports whether no entry of the key can be hidden from this anchor by restored disks, or a person says so.
 // Otherwise anchors that have restarted could be a quorum with one that was away, and refound the key a second time.
 func (h *hearing) remembers() bool {
 	made := timer.Later(h.key.Birth, h.key.Refounded).Add(-h.env.Net.Params.Skew)
-	return h.joined.Len() == len(h.anchors.Anchors) || h.copier.since(h.env.Self.Key, h.anchors).Before(made)
+	return h.vouched || h.joined.Len() == len(h.anchors.Anchors) || h.copier.since(h.env.Self.Key, h.anchors).Before(made)
 }
 
 // proposal returns what this anchor would have decided now, or nil. The members' own choice comes first.

@@ -249,6 +249,15 @@ func (k *Keeper) Permits(key chain.Trusted, next *chain.Statement) bool {
 	return false
 }
 
+// Stopped takes the operators' word, given since a key's expiry, that it has no successor. The anchor then refounds the
+// key if its members ask, though it has restarted. The order itself may be no cure, since liars answer a survey.
+func (k *Keeper) Stopped(ref chain.Ref) {
+	if h := k.hearings[ref]; h != nil && !h.vouched {
+		h.vouched = true
+		h.drive()
+	}
+}
+
 // hearing returns the hearing of an expired key that this anchor serves, which it opens or resumes if need be.
 func (k *Keeper) hearing(key chain.Trusted) *hearing {
 	if k.hearings[key.Ref] == nil {

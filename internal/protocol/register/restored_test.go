@@ -56,6 +56,21 @@ func TestRestoredAnchors(t *testing.T) {
 			}
 		})
 	}
+	t.Run("RefoundAKeyOnTheOperatorsWord", func(t *testing.T) {
+		a, s := known(t)
+		a.expire()
+		a.all = a.all[:3]
+		a.restartAll(a.all)
+		if kept := s.refounded(0b1111, 20*time.Minute, nothing); kept != 0 {
+			t.Fatalf("with no word, a refounding keeps %b", kept)
+		}
+		for _, n := range a.all {
+			n.keeper.Stopped(s.Ref)
+		}
+		if kept := s.refounded(0b1111, 4*time.Minute, nothing); kept != 0b1111 {
+			t.Fatalf("the refounding keeps %b", kept)
+		}
+	})
 	t.Run("RefoundAKeyThatWasMadeSince", func(t *testing.T) {
 		a := newAnchors(t)
 		a.all = a.all[:3]

@@ -119,6 +119,9 @@ func (r *Rescue) take(entry *order.Entry) error {
 		return err
 	}
 	r.atlas.TakeOrdered(new(entry.Key))
+	if !entry.Issued.Before(entry.Settled(r.env.Net)) {
+		r.register.Stopped(entry.Key.Ref(r.env.Net))
+	}
 	ours := entry.Key.Roster.Has(r.env.Self.Key) || entry.Covers(r.env.Net, r.atlas.Own().Trusted)
 	if ours && (r.entry == nil || entry.Issued.After(r.entry.Issued)) {
 		r.env.Log.Warn("the anchors' operators have ordered a rescue of this section", "key", entry.Key.Ref(r.env.Net),
