@@ -175,7 +175,8 @@ func TestTooFewSurvivorsGetNoOrderBeforeTheirKeyHasSettled(t *testing.T) {
 	}
 }
 
-// handingOver is a section that makes a new key just before its last member is first asked.
+// handingOver is a section that makes a new key once all its members have reported. The last report names that key,
+// as a neighbour's in a later wave would.
 type handingOver struct {
 	*network
 	first   chain.Trusted
@@ -183,12 +184,16 @@ type handingOver struct {
 }
 
 func (h *handingOver) Survey(ctx context.Context, api string, q order.Question) (order.Answer, error) {
-	if q.Describe == nil && !q.Heads {
-		if h.reports++; h.reports == len(h.first.Roster) {
-			h.key = h.Renew(h.first)
-		}
-	}
 	answer, err := h.network.Survey(ctx, api, q)
+	if q.Describe == nil && !q.Heads {
+		h.reports++
+	}
+	if h.reports == len(h.first.Roster) && h.key.Ref == h.first.Ref {
+		h.key = h.Renew(h.first)
+		answer.Report.Neighbours = []chain.Ref{h.key.Ref}
+		answer.Signature = h.Network.Sign(h.Secret(answer.Report.Node), answer.Digest(h.Network, q.Nonce))
+		return answer, err
+	}
 	if h.key.Ref != h.first.Ref {
 		answer.Description.Steps = []chain.Step{{Parent: *h.first.Key, Link: h.Last()}}
 	}
