@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternet/lanternet/internal/steadyfile"
 	"github.com/lanternet/lanternet/internal/textfile"
@@ -31,7 +32,7 @@ func refuseFileNames(to string, words []string) error {
 // lineInput reads the messages of `send --lines`: the lines of a text, but for the blank ones.
 type lineInput struct {
 	end inputEnd
-	// unterminated takes a pipe's last line though it has no newline.
+	// unterminated takes any last line though it has no newline.
 	unterminated bool
 
 	mutex  sync.Mutex
@@ -91,21 +92,27 @@ func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
 var errUnterminated = errors.New("the pipe's last line has no newline, so its writer may have died within it " +
 	"(--unterminated sends such a line)")
 
+// A writer with a buffer leaves its file at a multiple of leastBuffer bytes, for up to longestPause.
+const leastBuffer, longestPause = 512, 10 * time.Minute
+
+var errMidBuffer = errors.New("the file is new, and ends within a line just where a buffer would, " +
+	"so it may still be being written (--unterminated sends such a line)")
+
 // checkLast judges a last line that has no newline. The end of a pipe does not show that its writer had finished.
 func (in *lineInput) checkLast(r io.Reader, line []byte) error {
 	if err := in.end.confirm(); err != nil {
 		return err
 	}
-	if in.unterminated || !isPipe(r) || len(bytes.TrimSpace(line)) == 0 {
-		return nil
-	}
-	return errUnterminated
-}
-
-func isPipe(r io.Reader) bool {
 	file, _ := r.(*os.File)
-	info, err := file.Stat() // which fails for nil
-	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+	switch info, err := file.Stat(); { // which fails for nil
+	case err != nil, in.unterminated, len(bytes.TrimSpace(line)) == 0:
+		return nil
+	case info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
+		return errUnterminated
+	case info.Mode().IsRegular() && info.Size()%leastBuffer == 0 && time.Since(info.ModTime()) < longestPause:
+		return errMidBuffer
+	}
+	return nil
 }
 
 var errLoneCR = errors.New(`a carriage return is inside a line, and may or may not end it (tr '\r' '\n' converts them)`)

@@ -109,6 +109,11 @@ func TestHalfALineIsNoMessage(t *testing.T) {
 		file, _ := os.Open(path)
 		return file
 	}
+	buffered := func(t *testing.T) *os.File {
+		file := saved(t)
+		os.WriteFile(file.Name(), []byte(strings.Repeat("\n", 4096-len(text))+text), 0o600)
+		return file
+	}
 	for name, c := range map[string]struct {
 		open                func(*testing.T) *os.File
 		unterminated, grows bool
@@ -117,6 +122,7 @@ func TestHalfALineIsNoMessage(t *testing.T) {
 		"Pipe":         {open: piped, want: errUnterminated},
 		"PipeWithFlag": {open: piped, unterminated: true},
 		"File":         {open: saved},
+		"PausedFile":   {open: buffered, want: errMidBuffer},
 		"GrowingFile":  {open: saved, grows: true, want: client.ErrFileChanged},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -55,13 +57,20 @@ func claimReceiptFile(c *client.Client, file string) (key string, err error) {
 	if key, err = filepath.Abs(file); err != nil {
 		return "", err
 	}
-	owed, err := owedReceipts(c)
-	for _, r := range owed {
-		if owedFile(r.Key) == key {
-			err = cmp.Or(err, c.Records.SetKey(r.Serial, fmt.Sprintf("%s.%d.json", r.Key, r.Serial)))
+	return key, claimFiles(c, map[string]bool{key: true})
+}
+
+// claimFiles gives a suffix to each of some files that an earlier message still owes, be that to one or to many.
+func claimFiles(c *client.Client, claimed map[string]bool) error {
+	all, err := c.Records.Keyed()
+	var changes errgroup.Group
+	changes.SetLimit(maxRekeying)
+	for _, r := range all {
+		if key, toMany := parseCopyKey(r.Key); claimed[owedFile(r.Key)] || toMany && claimed[key.file] {
+			changes.Go(func() error { return c.Records.SetKey(r.Serial, asideName(r.Key, r.Serial)) }) // the path ends the key
 		}
 	}
-	return key, err
+	return errors.Join(err, changes.Wait())
 }
 
 // receiptFor returns the record that asked for a file, or nil. It never guesses, but for an unnamed one:

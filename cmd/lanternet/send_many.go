@@ -205,7 +205,7 @@ func (o *manyOrder) save(s *sendRun, c *client.Client, id string) ([]client.Addr
 		return nil, fail(exitSaved, errors.New("a run that was killed has saved this very message, for the same recipients"),
 			"%s", s.resumeHint())
 	}
-	if err := o.claimReceipts(c, earlier); err != nil {
+	if err := o.claimReceipts(c); err != nil {
 		return nil, err
 	}
 	all := addressees(id, command, o.to, o.receipts)
@@ -213,7 +213,7 @@ func (o *manyOrder) save(s *sendRun, c *client.Client, id string) ([]client.Addr
 }
 
 // claimReceipts makes way for the receipt files. An earlier message that still owes one of them gets a suffix.
-func (o *manyOrder) claimReceipts(c *client.Client, earlier mailing) error {
+func (o *manyOrder) claimReceipts(c *client.Client) error {
 	if len(o.receipts) == 0 {
 		return nil
 	}
@@ -227,12 +227,7 @@ func (o *manyOrder) claimReceipts(c *client.Client, earlier mailing) error {
 	if err := rawio.MakeDir(filepath.Dir(o.receipts[0]), 0o755); err != nil {
 		return fail(exitUsage, err, "give --receipts another directory")
 	}
-	return earlier.rekey(c, func(r mailingRecord) string {
-		if claimed[r.key.file] {
-			r.key.file = asideName(r.key.file, r.Serial)
-		}
-		return r.key.String()
-	})
+	return claimFiles(c, claimed)
 }
 
 // resumeMailings goes on with the unfinished mailings, and takes their messages out of those from before.

@@ -35,8 +35,9 @@ type row struct {
 
 var (
 	quoted = regexp.MustCompile(`"[^"]*"`)
-	// comment is a line that no spreadsheet writes. One with an identity may be a row all the same.
-	comment = regexp.MustCompile(`^\s*#([\s#].*|[^,;\t]*)$`)
+	// marked is a line that starts with #, which may be a comment or a cell.
+	marked  = regexp.MustCompile(`^\s*#`)
+	comment = regexp.MustCompile(`^\s*#([\s#]|$)`)
 	// errorValue is what a spreadsheet writes for a formula that has failed.
 	errorValue = regexp.MustCompile(`^\s*#(N/[AV]|NV|[\p{Lu}/0]+[!?])\s*$`)
 	heading    = regexp.MustCompile(`^\pL[\pL _.()-]{0,39}\d?$`)
@@ -78,9 +79,8 @@ func (h *home) readSheet(path string) (*sheet, error) {
 func parseRows(text string) (rows []row, err error) {
 	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
 	for i, line := range lines {
-		lines[i] = strings.TrimRight(line, " ")
-		if comment.MatchString(line) && !errorValue.MatchString(line) && !slices.ContainsFunc(words(line), isIdentity) {
-			lines[i] = ""
+		if lines[i], err = withoutComment(strings.TrimRight(line, " ")); err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 	}
 	text = strings.Join(lines, "\n")
@@ -104,6 +104,23 @@ func parseRows(text string) (rows []row, err error) {
 			rows = append(rows, row{line, cells})
 		}
 	}
+}
+
+// withoutComment empties a comment. It refuses a line that may as well be a row, whose partner must neither be left out
+// nor written to on a guess.
+func withoutComment(line string) (string, error) {
+	if !marked.MatchString(line) {
+		return line, nil
+	}
+	hasIdentity := slices.ContainsFunc(words(line), isIdentity)
+	isRow := hasIdentity || strings.ContainsAny(line, ",;\t") || errorValue.MatchString(line)
+	switch isHeader := strings.HasPrefix(line, "#,") || strings.HasPrefix(line, "#;"); {
+	case comment.MatchString(line), !isRow:
+		return "", nil
+	case isHeader && !hasIdentity:
+		return line, nil
+	}
+	return "", errors.New("it starts with #, and may be a comment or a row (put a space after the #, or the cell in quotes)")
 }
 
 // separatorIn returns the one that the first line with any has outside quotes. A tab or a semicolon goes before a

@@ -40,11 +40,15 @@ func randomSheet(r *rand.Rand) []byte {
 	}[:2+r.IntN(4)]
 	first := 0
 	if r.IntN(2) == 0 {
+		if len(columns) > 3 {
+			columns[3] = []string{"No", "1042", "", "3"} // no line may start with a cell's #
+		}
 		r.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
 	} else {
 		columns[0][0], first = "Firm", r.IntN(2)
 	}
 	var text bytes.Buffer
+	text.WriteString([]string{"", "# left out," + identityNumber(3).String() + "\n"}[r.IntN(2)])
 	writer := csv.NewWriter(&text)
 	writer.Comma = rune(",;\t"[r.IntN(3)])
 	for i := first; i < 4; i++ {
@@ -83,8 +87,9 @@ func TestAListIsRefusedWithEachCause(t *testing.T) {
 	a, b := identityNumber(0).String(), identityNumber(1).String()
 	for text, causes := range map[string][]string{
 		"\"Acme Ltd\"," + a + "\nMüller," + b:    {"line 1: \"Acme Ltd\"", "line 2: \"Müller\"", "letters from a to z"},
-		"acme," + a + "\n#N/A," + b:              {"line 2: \"#N/A\""},
-		"# partners\nacme " + a + "\n#REF!":      {"line 3: it has no identity"},
+		"acme," + a + "\n#N/A," + b:              {"line 2: it starts with #"},
+		"# partners\nacme " + a + "\n#REF!":      {"line 3: it starts with #"},
+		"acme " + a + "\n#bolt " + b:             {"line 2: it starts with #"},
 		"acme,\nbolt," + b:                       {"line 1: it has no identity"},
 		"acme," + a[4:] + "\nbolt," + b:          {"line 1: it has no identity"},
 		"7,acme," + a:                            {"the header \"name\""},

@@ -191,6 +191,7 @@ func partnersKeepEachMonthsReceipts(l *live) {
 	blocker := l.open(client.Config{Secret: secrets[0]})
 	l.check(blocker.Block(l.ctx, client.IdentityOf(own)))
 	l.lanternet(0, "", "send", "p0", "first") // whose receipt tells the sender's section of the block
+	l.lanternet(8, "", "send", "p0", "december", "--receipt", "proofs/p0.json")
 	for _, month := range []string{"january", "february"} {
 		l.check(os.RemoveAll(filepath.Join(l.dir, "proofs")))
 		l.check(os.WriteFile(filepath.Join(l.dir, month), bytes.Repeat([]byte(month), 20_000), 0o600))
@@ -201,6 +202,7 @@ func partnersKeepEachMonthsReceipts(l *live) {
 	for l.command("lanternet", "send", "--resume").Run() != nil {
 		l.check(l.ctx.Err())
 	}
+	l.lanternet(1, "", "send", "--resume", "--receipt", "proofs/p0.json") // December's has another name now
 	for _, name := range []string{"p0", "p1"} {
 		l.lanternet(0, "", "verify", "proofs/"+name+".json", "--to", name, "--payload", "february")
 	}
@@ -209,7 +211,7 @@ func partnersKeepEachMonthsReceipts(l *live) {
 		l.Fatalf("January's receipts are %q", late)
 	}
 	l.lanternet(0, "", "verify", late[0], "--to", "p0", "--payload", "january")
-	l.allHave(secrets[:1], "first", strings.Repeat("january", 20_000), strings.Repeat("february", 20_000))
+	l.allHave(secrets[:1], "first", "december", strings.Repeat("january", 20_000), strings.Repeat("february", 20_000))
 }
 
 // Each run is killed later than the one before, until one ends by itself.

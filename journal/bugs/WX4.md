@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** The flag library keeps a repeated flag's last value, and reads a list as one CSV record. Any line that began with `#` was a comment.
 
-**Fix.** `--to-list` may be repeated. The flags of `send` that take one file or one field of the envelope refuse a second value, as does `name --import`. List flags split at line ends, and refuse an empty entry. A line with an identity or a spreadsheet's error value is no comment.
+**Fix.** `--to-list` may be repeated. The flags of `send` that take one file or one field of the envelope refuse a second value, as does `name --import`. List flags split at line ends, and refuse an empty entry. A line that starts with `#` and no space is refused if it may be a row. The first fix took such a line for a row, and an independent test of it found that partners who were commented out then got the message.
 
 **Test.** `TestARepeatedFlagIsUsedOrRefused`, `TestAListIsRefusedWithEachCause`.
