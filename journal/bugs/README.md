@@ -63,6 +63,7 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 ## A node stays down or out
 
 - [HG115](HG115.md): A member that loses its disk a fifth time in a row stays out for up to 15 minutes, and counts as failed meanwhile. Nothing is lost. (`TestAMemberServesSoonAfterItsFifthEmptyDisk`)
+- [GY4](GY4.md): An evicted node cannot rejoin or leave if it holds unread mail of over 61,440 streams that its section has forgotten since. Fewer take 10 s for each 256. Nothing is lost. (`TestAnOfferEndsHoweverManyForgottenInboxesWereUnread`)
 - [KN14](KN14.md): `leave` and rejoining wait for as long as a section that they need is out of reach. (`TestALeaveEndsThoughAnotherSectionIsOutOfReach`)
 
 ## Collapse under overload

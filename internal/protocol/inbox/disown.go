@@ -39,7 +39,11 @@ func (in *Inbox) question(stream mail.Stream, position mail.Position) {
 		in.Repair.Orphans.Settle(stream, position)
 		return
 	}
-	in.reclaim(stream, position)
+	if in.Ledger.Forgotten(mail.Inbox, stream) {
+		in.reclaimUnlessClosed(stream, position)
+	} else {
+		in.reclaim(stream, position)
+	}
 	r, source := in.reclaims[reclaim{stream, position}], stream.Owner(mail.Outbox)
 	if r == nil || r.denials != nil {
 		return
@@ -74,6 +78,9 @@ func (in *Inbox) Disowned(from quorum.PublicKey, m *peer.Disowned) {
 		in.noteClosed(r.denials[m.Key], key.Roster, m)
 		in.noteRival(r.denials[m.Key], key.Roster, m)
 		in.noteHeld(r.denials[m.Key], key.Roster, m)
+		if all := r.denials[m.Key]; len(all.held) >= key.Roster.Quorum() && all.closed >= key.Roster.Witnesses() {
+			r.closed = true
+		}
 	})
 }
 

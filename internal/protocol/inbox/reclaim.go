@@ -6,7 +6,9 @@ import (
 
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/delivery"
+	"github.com/lanternet/lanternet/internal/protocol/env"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
+	"github.com/lanternet/lanternet/internal/protocol/term"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
@@ -26,24 +28,48 @@ type reclaimed struct {
 	// denials has, for each key of the source, what its members hold instead.
 	denials map[chain.Ref]*denials
 	sequel  mail.Stream // on whose behalf it was asked for, if any
+	closed  bool        // a quorum has answered, and the stream is closed, so no certificate will come
+	timer   env.Timer
 }
 
 // reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.
 func (in *Inbox) reclaim(stream mail.Stream, position mail.Position) {
-	name, source := reclaim{stream, position}, stream.Owner(mail.Outbox)
-	if _, asked := in.reclaims[name]; asked || len(in.reclaims) >= delivery.MaxReclaims {
+	switch r := in.openReclaim(reclaim{stream, position}); {
+	case r == nil:
+	case !in.certifiesItself(stream, position):
+		in.AskAgain(stream.Owner(mail.Outbox), stream, position)
+	case in.Serves(stream.Recipient) == nil:
+		in.reclaimOwn(stream, position)
+	}
+}
+
+// reclaimUnlessClosed is reclaim for a stream that is most likely closed. It first waits for the answers to a
+// question, since a source takes far fewer requests for a certificate than questions.
+func (in *Inbox) reclaimUnlessClosed(stream mail.Stream, position mail.Position) {
+	r := in.openReclaim(reclaim{stream, position})
+	if r == nil {
 		return
+	}
+	in.Env.Set(&r.timer, in.Env.Timeout(), func() {
+		if !r.closed {
+			in.AskAgain(stream.Owner(mail.Outbox), stream, position)
+		}
+	})
+}
+
+// openReclaim returns nil if the reclaim is under way already, or there is no room for it.
+func (in *Inbox) openReclaim(name reclaim) *reclaimed {
+	if len(in.reclaims) >= delivery.MaxReclaims {
+		in.shedClosed()
+	}
+	if _, asked := in.reclaims[name]; asked || len(in.reclaims) >= delivery.MaxReclaims {
+		return nil
 	}
 	if in.reclaims == nil {
 		in.reclaims = map[reclaim]*reclaimed{}
 	}
 	in.reclaims[name] = &reclaimed{asked: in.Env.Now}
-	switch {
-	case !in.certifiesItself(stream, position):
-		in.AskAgain(source, stream, position)
-	case in.Serves(stream.Recipient) == nil:
-		in.reclaimOwn(stream, position)
-	}
+	return in.reclaims[name]
 }
 
 // certifiesItself reports whether a position is for the destination to certify, and not for the source.
@@ -107,6 +133,13 @@ func (in *Inbox) awaitsCertificate(a *mail.Attestation) bool {
 		}
 	}
 	return false
+}
+
+// shedClosed makes room for the questions of a former member's next offer, which comes a tick after the last.
+func (in *Inbox) shedClosed() {
+	maps.DeleteFunc(in.reclaims, func(_ reclaim, r *reclaimed) bool {
+		return r.closed && in.Env.Now.Sub(r.asked) >= term.Tick(in.Env)
+	})
 }
 
 func (in *Inbox) shedReclaims() {

@@ -177,6 +177,9 @@ type Restored struct{ Notices []Restore }
 // Code implements the canonical encoding.
 func (m *Restored) Code(c *wire.Coder) { wire.List(c, &m.Notices, MaxRestores) }
 
+// MaxLeft bounds the boxes that a Bequest names as left, to 2 MB.
+const MaxLeft = 1 << 16
+
 // Bequest offers the mail of a member that sat under one key, and has been evicted, to a member of a later one.
 // If Taken is set, it says that all the unread mail in that tree is on the sender's disk, and will be in its report.
 type Bequest struct {
@@ -193,7 +196,7 @@ func (m *Bequest) Code(c *wire.Coder) {
 	m.Heir.Code(c)
 	m.Root.Code(c)
 	c.Bool(&m.Taken)
-	wire.List(c, &m.Left, MaxChanges)
+	wire.List(c, &m.Left, MaxLeft)
 }
 
 // Renew asks for a key's successor, because a member has forgotten what it signed under that key. Those who grant it pass it on.

@@ -30,6 +30,10 @@ const (
 	yieldFor = time.Minute
 	// maxSkipped keeps a source from having an endless tree of junk stored.
 	maxSkipped = 4096
+	// An offer may also have inboxes that the section has forgotten since: as many as a disk holds, of which as many
+	// may be unread as an answer can name.
+	maxForgotten       = 1 << 23
+	maxForgottenUnread = peer.MaxLeft - maxSkipped
 )
 
 // Purpose says what a copy does with each record that differs.
@@ -100,6 +104,7 @@ type Copy struct {
 	atHorizon   bool                        // a Mirror has been through the boxes
 	disputes    disputes                    // for the purpose CatchUp
 	skipped     int
+	forgotten   forgotten     // for a Stale copy
 	skippedMail bool          // some of those were of unread mail that the ledger lacks, and may yet take
 	left        []stream.Slot // those that the giver is to keep
 	sought      int           // how many of the others it has asked their sources about
@@ -170,6 +175,9 @@ func (c *Copy) skips(w *want, reason error) bool {
 	}
 	if c.Purpose == CatchUp {
 		return errors.Is(reason, errLapsed)
+	}
+	if w.forgotten {
+		return c.forgotten.skips(w)
 	}
 	c.skipped++
 	return c.bestEffort() && c.skipped <= maxSkipped
@@ -401,9 +409,9 @@ func (cs *Copies) Fetched(from quorum.PublicKey, m *peer.Fetched) {
 	if c.Background && c.yielded < yieldFor && cs.env.Loaded() {
 		c.rest = cs.env.Jitter(2 * cs.env.Timeout() * time.Duration(min(got.bytes, answerBytes)) / answerBytes)
 	}
-	skipped := c.skipped
+	skipped, forgotten := c.skipped, c.forgotten
 	cs.advance(c)
-	taken := c.state != failed && c.skipped == skipped
+	taken := c.state != failed && c.skipped == skipped && c.forgotten == forgotten
 	cs.env.Cause.Useful = c.Stale && taken && 2*got.bytes >= cs.env.Cause.Bytes
 }
 

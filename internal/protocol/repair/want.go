@@ -22,6 +22,7 @@ var (
 	errUncovered = errors.New("a record is not covered")
 	errOverfull  = errors.New("an outbox holds more than any member would")
 	errUnwelcome = errors.New("there is no room for a record")
+	errForgotten = errors.New("the section has forgotten an inbox")
 	// errLacking is no refusal: the want waits for something from the source.
 	errLacking = errors.New("something is yet to come")
 )
@@ -44,6 +45,7 @@ type want struct {
 	entry            *chain.TableEntry
 	slot             stream.Slot
 	from, to         *stream.Record
+	forgotten        bool // it is an offered inbox, which the ledger lacks and may have forgotten
 	proved           bool
 	ranked           bool          // its top rank has been found to be its sender's
 	cursorsChecked   bool          // and its cursors to be its recipient's
@@ -99,6 +101,7 @@ func (im *importer) parse(c *Copy, differences []merkle.Difference) (wants []*wa
 		}
 		if c.Stale {
 			trimToOwed(w.to, w.from)
+			w.forgotten = w.to.Box == mail.Inbox && im.ledger.Forgotten(mail.Inbox, w.to.Stream)
 		}
 		w.next = w.to.Head
 		if piece, ok := c.given[w.slot]; ok {
@@ -159,6 +162,8 @@ func (im *importer) try(c *Copy, w *want) error {
 		return c.tryClosed()
 	case (c.joins() || c.Purpose == Report) && im.arbiter.overfull(w.to, 0), (c.Purpose == Proposal || c.Purpose == Cover) && im.arbiter.overfull(w.to, closingRuns):
 		return errOverfull
+	case w.forgotten && (!im.lacksMail(w) || im.orphans.leaves(w)):
+		return errForgotten // whatever its evidence, which is therefore not fetched
 	case c.Stale && im.lacksMail(w) && w.to.Head.Number <= live.Head.Number:
 		return errLapsed // the inbox has it or a rival as unverified, and only the source can say which to keep
 	case c.joins() && im.ledger.Records.Covers(live.Record(), w.to):
