@@ -436,7 +436,7 @@ func (q *WorkQueue) keepSifting() {
 		case <-time.After(siftEvery):
 		}
 		q.mu.Lock()
-		streams, full := q.policy.Streams(), q.policy.Held() >= q.room
+		streams, full := q.policy.Streams(false), q.policy.Held() >= q.room
 		q.mu.Unlock()
 		if full {
 			q.c.config.Log.Warn("no more mail is read until workers finish some jobs, or their senders are blocked")
@@ -451,7 +451,7 @@ func (q *WorkQueue) keepSifting() {
 // sift lets go of the jobs in some streams that have left the mailbox.
 func (q *WorkQueue) sift(ctx context.Context, chosen func(mail.Stream) bool) error {
 	q.mu.Lock()
-	streams := q.policy.Streams()
+	streams := q.policy.Streams(true)
 	q.mu.Unlock()
 	numbers, err := q.c.Acknowledged(ctx, slices.DeleteFunc(streams, func(s mail.Stream) bool { return !chosen(s) }))
 	q.forget(numbers)

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -454,7 +455,7 @@ func (q *WorkQueue[L]) Forget(now time.Time, numbers map[mail.Stream]uint64) (en
 // a rollback other letters can have the same numbers.
 func (q *WorkQueue[L]) Sift(now time.Time, numbers map[mail.Stream]uint64) (ended int) {
 	gone := map[mail.Stream]uint64{}
-	for stream, number := range q.pending {
+	for stream, number := range q.pending(true) {
 		if number <= numbers[stream] {
 			gone[stream] = numbers[stream]
 		}
@@ -462,23 +463,27 @@ func (q *WorkQueue[L]) Sift(now time.Time, numbers map[mail.Stream]uint64) (ende
 	return q.Forget(now, gone)
 }
 
-// Streams returns those of which the queue has records, or jobs that have not ended.
-func (q *WorkQueue[L]) Streams() []mail.Stream {
-	return slices.SortedFunc(maps.Keys(maps.Collect(q.pending)), compareStreams)
+// Streams returns those of which the queue has records, or jobs that have not ended. Salvaged jobs count only if that
+// is asked for, since their section had no quorum to ask.
+func (q *WorkQueue[L]) Streams(salvaged bool) []mail.Stream {
+	return slices.SortedFunc(maps.Keys(maps.Collect(q.pending(salvaged))), compareStreams)
 }
 
 // pending yields the stream and the number of each such record and job, in any order.
-func (q *WorkQueue[L]) pending(yield func(mail.Stream, uint64) bool) {
-	for _, jobs := range q.unacked {
-		for _, j := range jobs {
-			if j.state != jobEnded && !yield(j.Stream, j.Position.Number) {
-				return
+func (q *WorkQueue[L]) pending(salvaged bool) iter.Seq2[mail.Stream, uint64] {
+	return func(yield func(mail.Stream, uint64) bool) {
+		for _, jobs := range q.unacked {
+			for _, j := range jobs {
+				counts := j.state != jobEnded && (salvaged || !j.Salvaged)
+				if counts && !yield(j.Stream, j.Position.Number) {
+					return
+				}
 			}
 		}
-	}
-	for _, saved := range q.saved {
-		if !yield(saved.stream, saved.number) {
-			return
+		for _, saved := range q.saved {
+			if !yield(saved.stream, saved.number) {
+				return
+			}
 		}
 	}
 }
