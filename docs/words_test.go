@@ -3,11 +3,15 @@ package docs_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
 
-// words counts those of all the files that match some patterns, as `wc -w` does.
+// knownIssue matches a line of the README's list of bugs. No limit on words may keep a bug off that list.
+var knownIssue = regexp.MustCompile(`(?m)^- \[\w+\]\(journal/bugs/\w+\.md\): .*$`)
+
+// words counts those of all the files that match some patterns, as `wc -w` does, but for the known issues.
 func words(t *testing.T, patterns ...string) (count int) {
 	t.Helper()
 	for _, pattern := range patterns {
@@ -20,7 +24,7 @@ func words(t *testing.T, patterns ...string) (count int) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			count += len(strings.Fields(string(text)))
+			count += len(strings.Fields(knownIssue.ReplaceAllString(string(text), "")))
 		}
 	}
 	return count

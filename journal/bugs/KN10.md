@@ -1,6 +1,6 @@
 # KN10. A saved message can end as "may have arrived" if it first leaves days late, or its copy is far behind
 
-State: limit. [A later attempt](../impossible.md#a-section-cannot-remember-everything) found no cure either. It is fixed for a stream that has had no receipt.
+State: open. [A later attempt](../impossible.md#a-section-cannot-remember-everything) found no cure either. It is fixed for a stream that has had no receipt.
 
 **Found by.** A review of the costs that [ST1](ST1.md) and [SR1](SR1.md) admit.
 
@@ -35,6 +35,8 @@ Some bound is forced. Let a sender save n messages in n streams, and send each o
 | Note on disk that a message has left, and send one without that note in a new stream | A backup from before the note sends it twice. So does a snapshot of a running client. |
 | Put the head in the fingerprint, and reopen a stream whose next message follows it | Not built. An inbox is forgotten on the word that its stream is never certified again, so closing would need a new design. |
 | Use a stream without a date for a message that is saved offline | Every message is saved before it leaves, and such streams [fill a section for good](RM2.md). |
+
+**Not yet tried,** though it may cure the usual case. Put the head in a wider fingerprint, so that a match proves that the next message never arrived, and send that in a stream derived from the old one.
 
 **Test.** `TestAMessageThatNeverLeftIsTakenDaysLater`, `TestJustTheClosedStreamsStayClosed` through random splits and merges, `TestANoteThatNeverLeftArrivesAfterAMerge`, `TestAMessageThatLeavesDaysLateIsRankedAnew`, `TestTheRestOfAStreamIsTakenDaysLater`, `TestALateStreamIsClosedInTheEnd`, `TestStreamsThatWereWrittenLateDoNotHideAShortage` and `order.test.ts`.
 

@@ -13,6 +13,12 @@ State: open.
 | Bug | Why it has none |
 |---|---|
 | [LS3](LS3.md) | It has shown in one seed of a thousand, by about a second. A script with up to eight clients and a silent third took 18 s. |
+| [LM5](LM5.md) | Its test demands only the total. None has been written for one sender. |
+| [LM6](LM6.md) | Its test demands only the general warning. |
+| [LM8](LM8.md) | Neither of its tests builds the case. |
+| [AD11](AD11.md) | Not written yet. |
+| [GX22](GX22.md) | Not written yet. It has shown on real processes. |
+| [GX23](GX23.md) | Not written yet. It has shown with a reader of 252d2197. |
 | [OV1](OV1.md) | It needs 300 real nodes on five quiet cores. The simulator has not been tried. |
 | [OV2](OV2.md) | Its stores take 36 GB. A smaller form has not been tried. |
 | [OV3](OV3.md) | It has shown only on hundreds of machines. |

@@ -1,6 +1,6 @@
 # KN7. A restore of most of a section can lose mail that has receipts, and a drain may not say so
 
-State: limit. Most of it is fixed. [DK1](DK1.md) and [a later attempt](../impossible.md#every-witness-has-forgotten) show that the rest cannot be.
+State: open. Most of it is fixed. [DK1](DK1.md) and [a later attempt](../impossible.md#every-witness-has-forgotten) show that the rest cannot be.
 
 **Found by.** A review of the limits against the second and third promises. [DK1](DK1.md) had been closed as a limit, with a fix for only a part.
 
@@ -20,6 +20,8 @@ Drains wait for that fetching, and it goes on after a restart. On real processes
 - Mail that no source retains is lost. So is the rest of its stream up to the restore, since that cannot be joined to the inbox.
 - An identity's rules come from its own section, so no source retains them. A device whose addition is lost is off the list, and the other devices' acknowledgements then remove mail that it has not read, even mail from after the restore. Its next reading is refused as unlisted, and once it is added again it is told how many letters it has missed. Seed 900299 of `sim --users` failed on that at f42d7653, since the simulator's checks take a listing to outlast a restore. A device that has seen the longer list could hold its acknowledgements back, which was not tried.
 - If the whole list is lost, members count one device's acknowledgement only once all have acknowledged. A running device's flush therefore never ended while another was away, as in seed 7 of `sim --users` at e5838df9. After 30 s it now looks for its place again, as it would after a restart, and so lists itself alone. Members could instead count an acknowledgement under a list that they lack, but one that merely lags would then confirm a cursor that it has not made.
+
+**Not yet tried,** though it may cure the usual case. Fetch retained mail after every restart of a majority; have senders keep bodies briefly after the receipt; have a device that saw a longer list hold its acknowledgements.
 
 **Test.** `TestNeighboursTellARestoreFromAPowerCut`, `TestSourcesRefillASectionThatWasRestoredWhole`, `TestNoDrainIsCompleteBeforeTheLostMailIsBack`, `TestWholeRestart` and `TestOpenBugs/DK1` are for the fix. `TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut` and `TestAFounderThatIsRestoredAndCutOffRejoinsOnceItIsReached` show the limit, and demand that it heals. `TestADeviceWhoseAdditionWasRolledBackIsToldWhatItHasMissed` demands those two answers for a device, and `TestAFlushEndsThoughTheListOfDevicesWasRolledBack` that its flush ends.
 

@@ -1,6 +1,6 @@
 # LM5. The count of mail missed from one sender can be too low once streams are forgotten
 
-State: limit. It was left by [ST9](ST9.md).
+State: open. It was left by [ST9](ST9.md).
 
 **Found by.** The developer who had sections [close streams](../closing.md#what-it-costs), by reading.
 
@@ -10,5 +10,7 @@ State: limit. It was left by [ST9](ST9.md).
 
 **Fix.** [None is exact in bounded room](../impossible.md#a-section-cannot-remember-everything). The hiding could be narrowed, but only by a count that is sometimes too high.
 A letter's `Missed` says "at least". The total over all senders stays exact for an identity that has listed a device, and `recv --drain` and the gateway report that.
+
+**Not yet tried,** though it may cure the usual case. Count by stream, and drop closed streams on both sides.
 
 **Test.** `TestMissedMailIsCountedInASectionThatForgets`, in `internal/lab/sim`, demands the exact total after inboxes are forgotten.

@@ -1,6 +1,6 @@
 # LM8. After a key has expired, hostile members and old disks together can put a rival in the place of delivered mail
 
-State: limit. It was left by [HN2](HN2.md).
+State: open. It was left by [HN2](HN2.md).
 
 **Found by.** A review of what the files of fixed bugs admit, by reading.
 
@@ -9,5 +9,7 @@ State: limit. It was left by [HN2](HN2.md).
 **Cause.** No evidence for the true message is then at hand.
 
 **Fix.** [None is possible](../impossible.md#every-witness-has-forgotten) while a section is revived without all its members. The rival is hearsay, which nobody serves until its source has confirmed it ([EX3](EX3.md)).
+
+**Not yet tried,** though it may cure the usual case. A source that remembers the delivered message should deny the rival, report the loss, and take a returning signer's copy.
 
 **Test.** `TestAHandoverTakesNoMailUnderAnExpiredKey` and `TestMailInDoubtWaitsForItsSource`, in `internal/protocol/core`.

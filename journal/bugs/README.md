@@ -5,7 +5,7 @@ What the design cannot do is in [the limits](../../docs/limits.md).
 
 Every bug, open or closed, has a file here: how it showed, its cause, its fix, its test, and what the fix cost. `head -qn1 *[0-9].md` lists them all, and [index.md](index.md) those up to the first release.
 
-**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. A limit that can lose mail or answer wrongly moves to that group.
+**To close a bug,** turn its `knownbug.Expect` into an ordinary check, change `State: open` in its file to `fixed`, `gone` or `limit`, and delete its line below. What can lose mail or answer wrongly is never a limit.
 To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`, which holds the three together, and writes the files' titles into [the known issues](../../README.md#known-issues).
 
 ## Lost mail and wrong answers
@@ -20,18 +20,15 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [AD8](AD8.md): With the register, a key can be refounded twice if all three anchors that entered its successor are restored from backups, or one is beside a hostile one. (`TestAKeyIsRefoundedOnceThoughAllItsAnchorsAreRestored`)
 - [WX38](WX38.md): A job that is retried while no queue runs is misplaced in its group by as much as the clocks differ. (`TestARetriedJobKeepsItsPlaceThoughClocksDiffer`)
 - [RV4](RV4.md): If a client of your own discards mail without checking its heads, a hostile member with an expired key can stop that stream. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
-
-## Limits that can lose mail or answer wrongly
-
-These are not open, since [every attempt at a fix has failed](../impossible.md). Each has a test of the safest answer.
-
-- [KN7](KN7.md)
-- [LM8](LM8.md)
-- [LM6](LM6.md)
-- [KN10](KN10.md)
-- [KN8](KN8.md)
-- [LM5](LM5.md)
-- [WA43](WA43.md)
+- [KN7](KN7.md): A restore of most of a section can lose mail that has receipts, and a drain may not say so.
+- [LM8](LM8.md): After a key has expired, hostile members and old disks together can put a rival in the place of delivered mail.
+- [LM6](LM6.md): If both ends' sections have lost a stream, its reader gets only a general warning.
+- [KN10](KN10.md): A saved message can end as "may have arrived" if it first leaves days late, or its copy is far behind.
+- [KN8](KN8.md): A client that starts again while an attacker holds its clock and connections takes forged receipts.
+- [LM5](LM5.md): The count of mail missed from one sender can be too low once streams are forgotten.
+- [WA43](WA43.md): After an upgrade from 626e01b6, flushed mail can return if a device had been removed.
+- [LM2](LM2.md): A pass that a node's disk has forgotten works once more.
+- [AD11](AD11.md): Mail from an identity's devices has no order if they have different keys or grants.
 
 ## A section stops, or refuses new mail
 
@@ -54,6 +51,8 @@ These are not open, since [every attempt at a fix has failed](../impossible.md).
 
 ## A client stops
 
+- [GX22](GX22.md): A saved message waits until its recipient reads, if a backup of the sender has lifted the message before it.
+- [GX23](GX23.md): One letter that a reader cannot decode stops all of its reading.
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
 - [HG66](HG66.md): On a slow line, a reader that holds over 32,768 unacknowledged streams gets its mail as unchecked, and its drains can end as incomplete, until it acknowledges some. (`TestASubscriptionNamesEveryStreamThatItsReaderHolds`)
 - [US1](US1.md): A client that is put back to a backup in the middle of a file can wait for good, if its section holds later parts that it never delivers. The file stays saved, and later mail to that recipient waits behind it. (`TestARestoredFileDoesNotWaitForItsReader`)

@@ -61,12 +61,6 @@ func TestTheKnownIssuesAreJustTheTestsThatAreExpectedToFail(t *testing.T) {
 	if shown := slices.Compact(slices.Sorted(slices.Values(slices.Concat(marked, elsewhere)))); !slices.Equal(shown, open) {
 		t.Errorf("the journal's open bugs are\n%v, and tests are expected to fail for\n%v", open, shown)
 	}
-	limits := ids(t, root, `\A# `+id+`\. .*\n\nState: limit`, bugs...)
-	for _, listed := range ids(t, root, `(?m)^- \[`+id+`\]\(\w+\.md\)$`, "journal/bugs/README.md") {
-		if !slices.Contains(limits, listed) {
-			t.Errorf("journal/bugs/README.md lists %s as a limit, and its file does not", listed)
-		}
-	}
 	if listed := ids(t, root, `(?m)^- \[`+id+`\]\(\w+\.md\): `, "journal/bugs/README.md"); !slices.Equal(listed, open) {
 		t.Errorf("the journal's open bugs are\n%v, and journal/bugs/README.md lists\n%v", open, listed)
 	}

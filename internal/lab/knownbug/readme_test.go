@@ -29,7 +29,7 @@ type kind struct {
 }
 
 // gravest is how many kinds, at the top of the journal's list, can lose mail or answer wrongly.
-const gravest = 2
+const gravest = 1
 
 func kinds(t *testing.T) (all []kind) {
 	headingOrBug := regexp.MustCompile(`(?m)^(?:## (.*)|- \[(\w+)\])`)

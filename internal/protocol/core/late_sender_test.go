@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/internal/genesis"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/peer"
 	"github.com/lanternet/lanternet/mail"
@@ -94,8 +95,9 @@ func TestTheRestOfAStreamIsTakenDaysLater(t *testing.T) {
 		t.Parallel()
 		w := newLateSection(t)
 		w.runShort(mail.Outbox, mail.Inbox)
-		// That is a limit: the section cannot know whether a copy of the sender has sent it.
-		if err := w.sendSaved(0, 1); !errors.Is(err, mail.ErrClosed) {
+		err := w.sendSaved(0, 1)
+		knownbug.Expect(t, "KN10", "may have closed it", err)
+		if !errors.Is(err, mail.ErrClosed) {
 			t.Errorf("the rest of a forgotten stream gets: %v", err)
 		}
 		for _, n := range w.nodes {

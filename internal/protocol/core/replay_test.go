@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/mail"
@@ -57,8 +58,10 @@ func TestAPassThatADiskHasForgottenWorksOnceMoreAndOnlyUntilItExpires(t *testing
 	if !served() {
 		t.Fatal("a new pass is refused")
 	}
-	if restore(); !served() || served() {
-		t.Error("after a restore the pass does not work exactly once")
+	restore()
+	knownbug.Expect(t, "LM2", "works again", knownbug.If(served(), "after a restore the pass works again"))
+	if served() {
+		t.Error("after a restore the pass works twice")
 	}
 	w.run(w.Params.Skew)
 	if restore(); served() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternet/lanternet/chain"
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/call"
 	"github.com/lanternet/lanternet/internal/protocol/core"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
@@ -209,13 +210,13 @@ func restoredUnseen(t *testing.T) *restoring {
 }
 
 // The holder is cut off, and the others see just what they would after a power cut beside one dead member.
-// That is a limit: see docs/limits.md. The mail comes back with the holder.
+// The mail comes back with the holder.
 func TestAMajorityOfFreshSnapshotsLooksLikeAPowerCut(t *testing.T) {
 	t.Parallel()
 	r := restoredUnseen(t)
-	if count := r.emptyMailbox(); count < 5 {
-		t.Errorf("only %d members of 7 have gone on, so a power cut beside one dead member would stop the section", count)
-	}
+	count := r.emptyMailbox()
+	knownbug.Expect(t, "KN7", "completes a drain",
+		knownbug.If(count >= 5, "%d members of 7 say that the mailbox is empty, which completes a drain", count))
 	r.cut = nil
 	r.run(5 * time.Minute)
 	if letters, complete := r.drain(r.absent[0]); letters != 1 || !complete {

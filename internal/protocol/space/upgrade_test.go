@@ -3,6 +3,7 @@ package space_test
 import (
 	"testing"
 
+	"github.com/lanternet/lanternet/internal/lab/knownbug"
 	"github.com/lanternet/lanternet/internal/protocol/delivery/deliverytest"
 	"github.com/lanternet/lanternet/internal/protocol/space"
 	"github.com/lanternet/lanternet/internal/protocol/stream"
@@ -42,6 +43,8 @@ func TestAPartUnderAnEarlierListGetsACursor(t *testing.T) {
 			t.Errorf("with the devices %v, the phone has passed %d of 2 letters", now, count)
 		}
 	}
+	count := passed([]byte{3, 5, 6}, []byte{3, 5})
+	knownbug.Expect(t, "WA43", "passed 0", knownbug.If(count != 2, "the device has passed %d of 2 letters", count))
 	// After a removal the acknowledgement may be the removed device's. To give the mail again loses none.
 	for _, then := range [][]byte{{3, 5, 6}, {1, 3, 5}} {
 		if count := passed(then, []byte{3, 5}); count != 0 {
