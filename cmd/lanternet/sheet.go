@@ -89,6 +89,13 @@ func parseRows(text string) (rows []row, err error) {
 	reader.TrimLeadingSpace = reader.Comma != '\t'
 	for {
 		cells, err := reader.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok && bad.StartLine == bad.Line {
+			line := lines[bad.Line-1]
+			if !strings.ContainsRune(line, reader.Comma) && slices.ContainsFunc(words(line), isIdentity) {
+				rows = append(rows, row{bad.Line, words(line)}) // a line with quotes and another separator
+				continue
+			}
+		}
 		if errors.Is(err, io.EOF) {
 			return withoutEmptyColumns(rows), nil
 		} else if err != nil {
