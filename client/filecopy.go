@@ -43,6 +43,9 @@ type fileCopy struct {
 	content io.ReaderAt   // nil if the copy is lost
 	sums    []quorum.Hash // of the parts, if there are several
 
+	// first is the first part's plaintext, if the letters of one SendAll share it.
+	first []byte
+
 	users  atomic.Int32 // its maker, and each transfer
 	needed atomic.Bool  // by a letter that outlasts the client
 }

@@ -127,11 +127,14 @@ func (p *post) save(value []byte) {
 
 // draft returns a part, ready to be signed. Its bytes depend only on the post's record, its content and its place.
 func (p *post) draft(index int) (draft, error) {
-	part, err := p.copy.part(p.opening.Envelope, index)
-	if err != nil {
-		return draft{}, err
+	plaintext := p.copy.first
+	if index > 0 || plaintext == nil {
+		part, err := p.copy.part(p.opening.Envelope, index)
+		if err != nil {
+			return draft{}, err
+		}
+		plaintext = part.Plaintext()
 	}
-	plaintext := part.Plaintext()
 	payloadAt := func(stream mail.Stream, after mail.Position) ([]byte, *quorum.Hash, error) {
 		if index > 0 && (stream != p.stream || after.Number != p.opening.After.Number+uint64(index)) {
 			return nil, nil, errAbandoned

@@ -75,6 +75,15 @@ func (sd *sender) prepare(
 		}
 	}
 	kept, err := sd.copyContent(newSalt(), &e, content)
+	if err != nil {
+		return nil, nil, err
+	}
+	first, err := kept.part(&e, 0)
+	if err != nil {
+		kept.release(false)
+		return nil, nil, err
+	}
+	kept.first = first.Plaintext()
 	queue = func(at seat, to Identity) (*Sending, error) { return sd.queueCopy(ctx, at, to, e, kept) }
-	return queue, func() { kept.release(false) }, err
+	return queue, func() { kept.release(false) }, nil
 }

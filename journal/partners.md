@@ -35,7 +35,7 @@ The records' keys say only what the command still owes: its report, and each rec
 | One copy of a file | Each letter's record names it. | Hard links, which most backups turn into 10,000 copies. |
 | What the release has saved | It is imported as the state opens, at its place. | Keeping its code until it has finished. |
 
-**Cost.** Each recipient's first part, of up to 64 KiB, and a hash for each later part are in memory and in `client.db` from the start.
+**Cost.** Each recipient's first part, of up to 64 KiB, and a hash for each later part are in memory and in `client.db` from the start. The commit copies them several times, so a file to 10,000 takes 1.4 GB of memory, where it took 134 MB.
 The files of all recipients now move together, so the first is whole later than before.
 Four nodes and the command shared one core, with disks in memory. Each figure is one run, with the command's peak memory.
 

@@ -57,7 +57,10 @@ func (in *lineInput) skip(messages int) {
 func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
 	text, err := textfile.NewReader(steadyfile.Reader(r))
 	if err != nil {
-		if !errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) {
+			err = in.checkEnd(r)
+		}
+		if err != nil {
 			yield(nil, err)
 		}
 		return
@@ -82,11 +85,23 @@ func (in *lineInput) read(r io.Reader, yield func([]byte, error) bool) {
 		}
 		messages++
 	}
-	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+	if err = lines.Err(); err == nil {
+		err = in.checkEnd(r)
+	}
+	if errors.Is(err, bufio.ErrTooLong) {
 		yield(nil, mail.ErrTooLarge)
 	} else if err != nil {
 		yield(nil, err)
 	}
+}
+
+// checkEnd fails if a signal has ended the input's writer, which a regular file does not have.
+func (in *lineInput) checkEnd(r io.Reader) error {
+	file, _ := r.(*os.File)
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		return nil
+	}
+	return in.end.confirm()
 }
 
 var errUnterminated = errors.New("the pipe's last line has no newline, so its writer may have died within it " +

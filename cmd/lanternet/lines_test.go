@@ -92,6 +92,18 @@ func TestAnInterruptionIsNotTheEndOfTheLines(t *testing.T) {
 	})
 }
 
+func TestASignalThatEndsTheWriterIsNotTheEndOfTheLines(t *testing.T) {
+	for _, text := range []string{"", "order\n"} {
+		input := lineInput{end: make(inputEnd, 1)}
+		input.end <- os.Interrupt
+		var last error
+		input.read(strings.NewReader(text), func(_ []byte, err error) bool { last = err; return true })
+		if !errors.Is(last, errInputCut) {
+			t.Errorf("%q ends with %v", text, last)
+		}
+	}
+}
+
 func TestHalfALineIsNoMessage(t *testing.T) {
 	const text = "pay 1000\npay 30"
 	piped := func(t *testing.T) *os.File {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternet/lanternet/client"
 	"github.com/lanternet/lanternet/internal/daemon/rawio"
@@ -110,5 +111,11 @@ func (m *oldMailing) save(c *client.Client, id string, content []byte) error {
 			due = append(due, a)
 		}
 	}
-	return c.Records.SendAll(m.Place, due, m.Envelope, bytes.NewReader(content))
+	const perCommit = 1000 // which bounds the memory. The place makes a crash between two harmless
+	for some := range slices.Chunk(due, perCommit) {
+		if err := c.Records.SendAll(m.Place, some, m.Envelope, bytes.NewReader(content)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

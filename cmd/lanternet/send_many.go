@@ -10,6 +10,7 @@ import (
 	"io"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -208,6 +209,7 @@ func (o *manyOrder) save(s *sendRun, c *client.Client, id string) ([]client.Addr
 	if err := o.claimReceipts(c); err != nil {
 		return nil, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(10)) // the commit's buffers are most of the heap, and cost no marking
 	all := addressees(id, command, o.to, o.receipts)
 	return all, c.Records.SendAll(quorum.Hash{}, all, o.envelope, bytes.NewReader(o.content))
 }

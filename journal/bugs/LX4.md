@@ -9,5 +9,6 @@ State: fixed.
 **Cause.** The reader of the lines closed its channel when it was interrupted, just as at the input's end.
 
 **Fix.** Only the input's own end closes the channel. An interruption ends a turn with an error, so `send` gives the count.
+An independent test of that fix found the same when the signal had first ended a pipe's writer between two lines. So a pipe's end counts only if no signal comes within 100 ms.
 
-**Test.** `TestAnInterruptionIsNotTheEndOfTheLines`.
+**Test.** `TestAnInterruptionIsNotTheEndOfTheLines`, `TestASignalThatEndsTheWriterIsNotTheEndOfTheLines`.
