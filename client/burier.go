@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -20,6 +22,37 @@ type burier struct {
 	c      *Client
 	poster func() (*Client, error) // may be nil
 	waking singleflight.Group      // by mailbox
+
+	mu   sync.Mutex
+	left map[death]*Sending // the copies that an earlier queue has left pending; nil until the first burial
+}
+
+// death names the copies of a job that died once.
+type death struct {
+	job   quorum.Hash
+	count int
+}
+
+// adopt returns, once, the copy that an earlier queue has sent for a death, or nil. A second copy could reach the list
+// after the first has been retried or removed.
+func (b *burier) adopt(poster *Client, d death) *Sending {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.left == nil {
+		b.left = map[death]*Sending{}
+		var lists []Identity
+		for _, box := range DeadListOf(poster).boxes() {
+			lists = append(lists, IdentityOf(box.secret))
+		}
+		for _, s := range poster.Pending() {
+			if !s.hasRecord() && slices.Contains(lists, s.to) {
+				origin := &s.post.opening.Envelope.Origin
+				b.left[death{origin.ID, origin.Deaths}] = s
+			}
+		}
+	}
+	defer delete(b.left, d)
+	return b.left[d]
 }
 
 // bury returns once the list has a whole copy of a job.
@@ -34,17 +67,20 @@ func (b *burier) bury(ctx context.Context, job *Letter, attempts int, reason str
 	if err != nil {
 		return err
 	}
-	box, e := DeadListOf(poster).boxes()[which], job.Envelope
+	boxes, e := DeadListOf(poster).boxes(), job.Envelope
 	e.Origin = mail.Origin{
 		From: quorum.PublicKey(job.From), ID: job.ID(), Deaths: min(job.Origin.Deaths, mail.MaxAttempts-1) + 1,
 		Died: chain.Millis(time.Now()), Attempts: attempts, Reason: reason,
 		Bare: job.Origin.Bare || job.Envelope == mail.Envelope{}, Clear: !job.Encrypted,
 	}
 	for {
-		sending, err := poster.Post(ctx, IdentityOf(box.secret), e, job.Content())
-		if err != nil {
+		sending := b.adopt(poster, death{e.Origin.ID, e.Origin.Deaths})
+		if sending != nil { // the job may have lapsed since
+			which = slices.IndexFunc(boxes[:], func(box deadBox) bool { return IdentityOf(box.secret) == sending.to })
+		} else if sending, err = poster.Post(ctx, IdentityOf(boxes[which].secret), e, job.Content()); err != nil {
 			return err
 		}
+		box := boxes[which]
 		if _, err := sending.Accepted(ctx); errors.Is(err, mail.ErrMailboxFull) {
 			// An idle mailbox needs only a reading. That follows any refusal, since the reason is one member's word.
 			_, unread, _ := b.waking.Do(strconv.Itoa(which), func() (any, error) { return nil, box.wake(ctx) })

@@ -152,3 +152,37 @@ func TestJobsThatFindTheDeadListFullShareOneReading(t *testing.T) {
 		})
 	})
 }
+
+func TestAJobThatWaitsForTheDeadListThroughRestartsGetsThereOnce(t *testing.T) {
+	for _, size := range []int{9, 2 * mail.PartSize} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				job := bytes.Repeat([]byte("x"), size)
+				w.receiptOf(w.postFile(w.post("a", "b", "c"), mail.Envelope{}, job))
+				w.limit(mail.DeadListSecret(bob()), 3)
+				config := client.Config{Secret: bob(), Dir: w.TempDir(), Reader: client.Sole}
+				c := w.open(config)
+				k := w.crew(c, client.WorkConfig{})
+				for _, job := range []string{"a", "b", "c", string(job)} {
+					k.gets(fmt.Sprintf("%.9s/1", job))
+					k.bury(job)
+				}
+				for range 3 {
+					c = w.crash(config)
+					k.stop()
+					k = w.crew(c, client.WorkConfig{})
+					k.gets()
+				}
+				if copies := len(c.Pending()); copies != 1 {
+					w.Errorf("%d copies wait for room", copies)
+				}
+				for _, want := range [][]string{{"xxxxxxxxx/1 "}, nil} {
+					w.must(client.DeadListOf(c).Empty(w.within(time.Minute)))
+					time.Sleep(5 * time.Minute)
+					w.deadAre(c, want...)
+				}
+				w.holds(0)
+			})
+		})
+	}
+}

@@ -24,7 +24,9 @@ has heard is shown by no reader, and waits here until it is discarded.
 An allowed sender gets the confirmations that it asks for. It has room even when a
 flood has filled the section, which then refuses unknown senders.
 
-Either rule holds until --reset.`
+Either rule holds until --reset.
+
+A job that is retried from the dead list counts here as the identity's own mail.`
 
 type mailboxRun struct {
 	*home
@@ -44,7 +46,7 @@ func (a *app) mailboxCommand() *cobra.Command {
 	listFlag(f, &m.allow, "allow", "confirm to these `senders`, and keep room for them in a flood")
 	listFlag(f, &m.reset, "reset", "undo --block or --allow for these `senders`")
 	listFlag(f, &m.discard, "discard", "drop the waiting mail of these `senders`")
-	listFlag(f, &m.discardExcept, "discard-except", "drop the waiting mail of all but these `senders`")
+	listFlag(f, &m.discardExcept, "discard-except", "drop the waiting mail of all but these `senders` and the identity itself")
 	f.DurationVar(&m.timeout, "timeout", time.Minute, "how long to wait for the section without progress")
 	cmd.MarkFlagsMutuallyExclusive("discard", "discard-except")
 	cmd.ValidArgsFunction = m.completeName
@@ -98,13 +100,19 @@ func (m *mailboxRun) change(ctx context.Context, c *client.Client, named map[str
 			}
 		}
 	}
-	listed := slices.Concat(m.discard, m.discardExcept)
-	if len(listed) == 0 {
+	if len(m.discard)+len(m.discardExcept) == 0 {
 		return nil
 	}
-	return c.Discard(ctx, func(from client.Identity) bool {
-		return slices.ContainsFunc(listed, func(sender string) bool { return named[sender] == from }) == (len(m.discard) > 0)
-	})
+	return c.Discard(ctx, func(from client.Identity) bool { return m.discards(from, c.Identity(), named) })
+}
+
+// discards reports whether a sender's mail is to go. The owner's goes only by name, since it has all retried jobs.
+func (m *mailboxRun) discards(from, owner client.Identity, named map[string]client.Identity) bool {
+	isFrom := func(sender string) bool { return named[sender] == from }
+	if len(m.discard) > 0 {
+		return slices.ContainsFunc(m.discard, isFrom)
+	}
+	return from != owner && !slices.ContainsFunc(m.discardExcept, isFrom)
 }
 
 func (m *mailboxRun) show(box client.Mailbox) error {

@@ -25,8 +25,9 @@ input. Each of a sender's groups keeps its order, and groups run side by side. S
 If the command exits with 0, the job is done. With 65 it goes to the dead list at
 once, as does a job whose deadline has passed: see "lanternet dead". Otherwise it is
 tried again, and the rest of its group waits. A job can run again after a crash.
-At a stop, running commands get SIGTERM after 2s and SIGKILL after 8s, and their
-jobs run again. The next run waits for what is left of them, except on Windows.
+At a stop, running commands get SIGTERM, and SIGKILL 6s later, and their jobs run
+again. After a signal, which they may have had too, they first get 2s to clean up.
+The next run waits for what is left of them, except on Windows.
 A stop, a closed output or a command that cannot be started costs no attempt.
 
 A device with a key of its own has no dead list, and refuses --attempts. There a job
@@ -60,6 +61,7 @@ type workRun struct {
 	// The commands write to these themselves. A pipe would hold a job up for as long as a child of its command lived.
 	out, errOut io.Writer
 	stop        context.CancelCauseFunc
+	whyStopped  func() error
 }
 
 // attemptsFlag is for the commands that run a work queue.
@@ -131,6 +133,7 @@ func (w *workRun) check() error {
 }
 
 func (w *workRun) workOn(ctx context.Context, c *client.Client, letters iter.Seq2[client.Letter, error]) error {
+	w.whyStopped = func() error { return context.Cause(ctx) }
 	w.inputs = jobInputs(filepath.Join(w.state, "inputs"))
 	done := w.meanwhile("waiting for the commands that an earlier run has left running")
 	err := w.inputs.reclaim(ctx)

@@ -22,8 +22,8 @@ import (
 const (
 	// signalTime is how long a command that a signal has ended is not blamed for that.
 	signalTime = 200 * time.Millisecond
-	// At a stop a command gets SIGTERM after quietTime, and SIGKILL after killTime more. Ctrl-C and service managers
-	// signal the command too, and a second signal would cut its clean-up short. Docker waits 10 s for all that.
+	// At a stop a command gets SIGTERM, and SIGKILL after killTime. After a signal, quietTime comes first: Ctrl-C and
+	// service managers signal the command too, and a second signal would cut its clean-up short. Docker waits 10 s.
 	quietTime, killTime = 2 * time.Second, 6 * time.Second
 )
 
@@ -42,8 +42,9 @@ func (w *workRun) execute(job *client.Job) error {
 			_ = os.Remove(input.Name()) // or the next run does
 		}
 	}()
-	cmd, done := jobCommand(ctx, w.command, input)
+	running, done := untilSIGTERM(ctx, w.whyStopped)
 	defer done()
+	cmd := jobCommand(running, w.command, input)
 	cmd.Stdout, cmd.Stderr, cmd.Env = w.out, w.errOut, os.Environ()
 	for name, value := range map[string]string{
 		"ID": job.ID().String(), "FROM": job.From.String(), "GROUP": job.Group, "ATTEMPT": strconv.Itoa(job.Attempt),
@@ -64,22 +65,29 @@ func (w *workRun) execute(job *client.Job) error {
 	return cmp.Or(context.Cause(ctx), err) // a command that was asked to stop may exit with 0, and not be done
 }
 
-// jobCommand returns a command that is stopped in good order once ctx ends. All its children inherit the input's lock,
-// also those with another standard input.
-func jobCommand(ctx context.Context, words []string, input *os.File) (cmd *exec.Cmd, done func()) {
+// untilSIGTERM returns a context that ends when a job's command is to be stopped. The job will run again, so its command
+// goes on only if it may have had a signal.
+func untilSIGTERM(job context.Context, whyStopped func() error) (running context.Context, done func()) {
 	running, stop := context.WithCancel(context.Background())
-	forget := context.AfterFunc(ctx, func() {
-		if errors.Is(context.Cause(ctx), client.ErrJobEnded) { // it was discarded, and its group goes on
+	forget := context.AfterFunc(job, func() {
+		if errors.Is(whyStopped(), context.Canceled) { // as is the cause that a signal gives
+			time.AfterFunc(quietTime, stop)
+		} else {
 			stop()
 		}
-		time.AfterFunc(quietTime, stop)
 	})
-	cmd = exec.CommandContext(running, words[0], words[1:]...)
+	return running, func() { forget(); stop() }
+}
+
+// jobCommand returns a command that is stopped in good order once running ends. All its children inherit the input's
+// lock, also those with another standard input.
+func jobCommand(running context.Context, words []string, input *os.File) *exec.Cmd {
+	cmd := exec.CommandContext(running, words[0], words[1:]...)
 	if cmd.Stdin = input; runtime.GOOS != "windows" { // which has neither SIGTERM nor inherited descriptors
 		cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, killTime
 		cmd.ExtraFiles = []*os.File{input}
 	}
-	return cmd, func() { forget(); stop() }
+	return cmd
 }
 
 // jobInputs is the directory of the running commands' inputs. An input is a file, and not a pipe, so that no command

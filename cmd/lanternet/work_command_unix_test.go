@@ -9,8 +9,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/lanternet/lanternet/client"
 )
 
 // The shell cleans up at SIGTERM. It leaves a child that has another standard input, as a pipeline's last stage does.
@@ -22,9 +20,9 @@ func TestAStoppedCommandCleansUpAndItsChildrenKeepTheLock(t *testing.T) {
 	childsInput, endChild, _ := os.Pipe()
 	defer endChild.Close()
 	said, output, _ := os.Pipe()
-	ctx, stop := context.WithCancelCause(t.Context())
-	cmd, done := jobCommand(ctx, []string{"sh", "-c", `trap 'echo cleaned; exit' TERM; cat <&2 & echo began; wait`}, input)
-	defer done()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	cmd := jobCommand(ctx, []string{"sh", "-c", `trap 'echo cleaned; exit' TERM; cat <&2 & echo began; wait`}, input)
 	cmd.Stdout, cmd.Stderr = output, childsInput
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
@@ -32,7 +30,7 @@ func TestAStoppedCommandCleansUpAndItsChildrenKeepTheLock(t *testing.T) {
 	_, _, _ = input.Close(), output.Close(), childsInput.Close()
 	lines := bufio.NewReader(said)
 	_, _ = lines.ReadString('\n')
-	stop(client.ErrJobEnded)
+	stop()
 	_ = cmd.Wait()
 	if !isLocked(input.Name()) {
 		t.Error("the next run would not wait for the child")

@@ -19,6 +19,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WX15](WX15.md): If two machines change devices at once and both stop halfway, mail is delivered that no device can open until `devices --unlock`. (`TestALetterIsOpenThoughRivalChangesAreLeftUnfinished`)
 - [AD8](AD8.md): With the register, a key can be refounded twice if all three anchors that entered its successor are restored from backups, or one is beside a hostile one. (`TestAKeyIsRefoundedOnceThoughAllItsAnchorsAreRestored`)
 - [WX38](WX38.md): A job that is retried while no queue runs is misplaced in its group by as much as the clocks differ. (`TestARetriedJobKeepsItsPlaceThoughClocksDiffer`)
+- [RY3](RY3.md): A running queue that has fallen behind can misplace a retried job in its group. (`TestARetriedJobKeepsItsPlaceInAQueueThatIsBehind`)
+- [RY2](RY2.md): If `work` gets a signal that its commands do not, a job that finishes in the next 2 s runs again. (`TestACommandIsStoppedAtOnceIfOnlyWorkWasSignalled`)
 - [RV4](RV4.md): If a client of your own discards mail without checking its heads, a hostile member with an expired key can stop that stream. Its accepted mail stays at the source, and its unread mail can be lost. (`TestAnInventedAckGetsNoReceipt`)
 - [KN7](KN7.md): A restore of most of a section can lose mail that has receipts, and a drain may not say so.
 - [LM8](LM8.md): After a key has expired, hostile members and old disks together can put a rival in the place of delivered mail.

@@ -8,7 +8,7 @@ State: open.
 
 **Cause.** A group's line was in the order of reading. The copy comes from the identity itself, and a reader keeps no order between senders.
 
-**Fix.** That case is cured. A queue lists its mailbox as it starts. If its own identity has mail there, it lends nothing until it has read what was listed, or 5 s pass without any. It then places each retried job by the times in the ranks. A running queue goes by arrival, which needs no clock.
+**Fix.** That case is cured. A queue lists its mailbox as it starts. If its own identity has mail there, it lends nothing until it has read what was listed, or 5 s pass without any. It then places each retried job by the times in the ranks. A running queue goes by arrival, which needs no clock, but see [RY3](RY3.md).
 
 **Left to try.** The sender's clock is compared with that of whoever retries, and a rank that was asked for tells no time. A retry could note the sender's highest rank in the Origin instead, which changes the envelope. A backlog beyond the queue's 256 MiB is placed only as far as it fits.
 

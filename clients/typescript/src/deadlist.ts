@@ -120,6 +120,14 @@ interface Box {
   reading: Reading;
 }
 
+/** A copy that has been sent. Its outcome is undefined if it was given up. */
+interface Copy {
+  box: Identity;
+  outcome: Promise<Delivery | undefined>;
+}
+
+const deathOf = ({ id, deaths }: Origin) => `${id} ${deaths}`;
+
 /** Returns one copy of each dead job, oldest first. Each mailbox keeps its order, as only its oldest jobs free room. */
 function jobsIn(boxes: Box[]): DeadJob[] {
   const [failed = [], lapsed = []] = boxes.map(({ reading }) => reading.jobs());
@@ -148,6 +156,8 @@ export class DeadList {
   private readonly turns = new Queue();
   /** The jobs that are on their way here, and have not caused a reading. */
   private readonly burials = new Set<Original>();
+  /** The copies that are on their way here. A second copy of one death could come after the first has been retried. */
+  private readonly copies = new Map<string, Copy>();
 
   constructor(
     private readonly owner: Identity, private readonly posts: Posts, private readonly open: (box: Identity) => Promise<ListReader>,
@@ -187,12 +197,21 @@ export class DeadList {
       from: parseIdentity(job.from), id: job.id, deaths: Math.min((job.origin?.deaths ?? 0) + 1, maxAttempts),
       died: new Date(), attempts, reason: shortReason(reason), bare: !job.envelope, clear: !job.encrypted,
     };
-    const box = boxesOf(this.owner)[apart ? 1 : 0];
+    const [box, death] = [boxesOf(this.owner)[apart ? 1 : 0], deathOf(origin)];
+    const envelope = { ...(job.envelope ?? blank), origin, size: job.data.length };
     for (let cut = true; cut; ) {
+      const copy = this.copies.get(death) ?? { box, outcome: this.post(box, envelope, job.data) };
+      this.copies.set(death, copy);
       this.burials.add(job);
-      const delivery = await this.post(box, { ...(job.envelope ?? blank), origin }, job.data).finally(() => this.burials.delete(job));
-      cut = await this.dropIfCut(box, delivery);
+      const delivery = await copy.outcome.finally(() => (this.burials.delete(job), this.copies.delete(death)));
+      cut = !delivery || (await this.dropIfCut(copy.box, { ...delivery, envelope }));
     }
+  }
+
+  /** Is for the client, with each letter that an earlier one has left pending. A burial waits for such a copy. */
+  adopt(to: Hex, { origin }: Envelope, outcome: () => Copy["outcome"]): void {
+    const box = origin && hasDeadList(this.owner) && boxesOf(this.owner).find(({ key }) => key === to);
+    if (box) this.copies.set(deathOf(origin), { box, outcome: outcome().catch(() => undefined) });
   }
 
   /** Is for the client. Nobody reads a dead list as a rule, so a burial may be refused until somebody has. */

@@ -97,6 +97,26 @@ describe("a work queue", { timeout: 120_000, concurrency: true }, () => {
     assert.deepEqual((await bob.deadList.jobs()).map(text), ["a-bad"]);
   });
 
+  for (const size of [9, 200_000]) {
+    test(`a restart sends no second copy of a dying job of ${size} bytes`, async (t) => {
+      const options = { identity: new Identity(), store: memoryStore() };
+      await post(t, options.identity, "a".repeat(size));
+      const [first, stop] = [await open(t, options), new AbortController()];
+      const { posts } = first as any;
+      const send = posts.post.bind(posts);
+      t.mock.method(posts, "post", (...args: unknown[]) => send(...args.slice(0, 3), { onSaved: () => (stop.abort(), void first.close()) }));
+      await first.work(() => Promise.reject(new BadJobError("bad")), { signal: stop.signal }).catch(() => {});
+      await first.close();
+
+      const second = await open(t, options);
+      t.mock.method(second.deadList, "jobs", async () => [], { times: 1 }); // as if the copy still waited for room
+      const copies = t.mock.method((second as any).posts, "post");
+      await second.work(() => assert.fail("the job runs again"), { untilEmpty: true });
+      assert.equal(copies.mock.callCount(), 0);
+      assert.deepEqual((await second.deadList.jobs()).map(({ data }) => data.length), [size]);
+    });
+  }
+
   test("a second queue of one client goes on from the first, and neither loads the store", async (t) => {
     const store = memoryStore();
     const bob = await open(t, { store });

@@ -241,3 +241,13 @@ func TestARetriedJobKeepsItsPlaceThoughClocksDiffer(t *testing.T) {
 	j, _ := q.Lend(now)
 	knownbug.Expect(t, "WX38", "goes first", knownbug.If(j.Letter != "retried", "the %s job goes first", j.Letter))
 }
+
+// A reader that has fallen behind gets the copy's stream first.
+func TestARetriedJobKeepsItsPlaceInAQueueThatIsBehind(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	q, _ := clientcore.NewWorkQueue[string](1, 0, nil)
+	q.Add(now, &clientcore.Job[string]{Letter: "retried", Retried: true, Sent: now}, false)
+	q.Add(now, &clientcore.Job[string]{Letter: "earlier", Position: mail.Position{Hash: quorum.Hash{1}}, Sent: now.Add(-time.Second)}, false)
+	j, _ := q.Lend(now)
+	knownbug.Expect(t, "RY3", "goes first", knownbug.If(j.Letter != "earlier", "the %s job goes first", j.Letter))
+}
