@@ -45,7 +45,7 @@ func acceptanceBugs() []mutant {
 		simulated("AcceptedMailLeavesASection"), "has not arrived",
 	}, {
 		"kept: a client that waits for ever on a first certificate", "internal/protocol/clientcore/send_courier.go",
-		"if f.last > k.kept && resend != Once", "if false && resend != Once",
+		"if f.last > kept && resend != Once", "if false && resend != Once",
 		suite{pkg: "./client", tests: "NoQuorumKeeps"}, "the application has",
 	}, {
 		"kept: saying so without the certificate", "internal/protocol/round/voter.go",

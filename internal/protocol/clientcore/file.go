@@ -42,13 +42,6 @@ func (s *Stream) holdsUp(later *Stream) bool {
 	return len(s.queue) > 0 || s.AwaitsParts() && s.Count() < later.base
 }
 
-// restoreFileGap has a stream await the parts for which the next has left numbers, until a Reserve or an EndFile.
-func (s *Stream) restoreFileGap(next *Stream) {
-	if s != nil && s.Count() < next.base {
-		s.file = span{next.base, next.base}
-	}
-}
-
 // EndFile says that no more parts of a stream's file will be submitted.
 type EndFile struct{ Stream *Stream }
 
@@ -78,7 +71,7 @@ func (s *Stream) passParts(receipt *mail.Attestation) bool {
 		if receipt.Lift.Number > 0 {
 			s.guessing = hasLifted
 		}
-		if s.asksForUnlock(receipt) { // the file's last part waits for these too
+		if asksForUnlock(s.m.network, s.name, receipt) { // the file's last part waits for these too
 			s.oweUnlocks(receipt.Lock, s.queue[:count])
 		}
 		s.goOnAfter(count)

@@ -1,8 +1,6 @@
 package clientcore
 
 import (
-	"time"
-
 	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/mail"
 )
@@ -20,9 +18,4 @@ func (in *inbox) expectRecording(stream mail.Stream) {
 	if stream.Before(mail.OldestKept(n, until)) && !noted && in.identity.Acking != AsNobody {
 		in.setLacking(stream, until)
 	}
-}
-
-// expected returns for how much longer a stream's letter may be on its way to the members.
-func (in *inbox) expected(stream mail.Stream) time.Duration {
-	return max(in.lacking[stream].Sub(in.m.now), 0)
 }

@@ -97,19 +97,15 @@ func (t *ruleTally) acknowledged() uint64 {
 // find that out.
 func (m *Machine) ruleMailbox(t *Task, id *Identity, sender quorum.PublicKey) mailbox {
 	return mailbox{m, id, t, func(err error) {
-		if id.inbox != nil {
-			id.inbox.ruleChanged(sender)
+		if in := id.inbox; in != nil {
+			in.rules.allowances = nil
+			in.rules.changes++
+			if in.reader != nil && in.reader.hasOthers(map[mail.Writer]bool{mail.Writer(sender): true}, nil) {
+				in.reader.startOver()
+			}
 		}
 		m.finish(t, err)
 	}}
-}
-
-func (in *inbox) ruleChanged(sender quorum.PublicKey) {
-	in.rules.allowances = nil
-	in.rules.changes++
-	if in.reader != nil && in.reader.hasOthers(map[mail.Writer]bool{mail.Writer(sender): true}, nil) {
-		in.reader.startOver()
-	}
 }
 
 // Allows is finished once Allowed says whether an identity has allowed the sender of a letter. That covers each rule

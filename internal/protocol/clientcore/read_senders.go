@@ -63,7 +63,7 @@ func (in *inbox) correspondent(writer mail.Writer) *correspondent {
 
 // restoreMissed takes all of an identity's records of gaps, after its cursors.
 func (in *inbox) restoreMissed(records []Record) error {
-	heirs := in.writersByKey()
+	heirs := writersByKey(in.cursors, in.senders)
 	for _, r := range records {
 		var key quorum.PublicKey
 		var saved gaps
@@ -91,10 +91,12 @@ func (in *inbox) restoreMissed(records []Record) error {
 
 // writersByKey serves the migration of records that name a key in the place of a Writer. It returns the Writers with
 // cursors, in order, for each key that is not itself the Writer of any.
-func (in *inbox) writersByKey() map[quorum.PublicKey][]mail.Writer {
+func writersByKey(
+	cursors map[mail.Stream]cursor, senders map[mail.Writer]*correspondent,
+) map[quorum.PublicKey][]mail.Writer {
 	var streams []mail.Stream
-	for stream := range in.cursors {
-		if !stream.IsPlain() && in.senders[mail.Writer(stream.Sender)] == nil {
+	for stream := range cursors {
+		if !stream.IsPlain() && senders[mail.Writer(stream.Sender)] == nil {
 			streams = append(streams, stream)
 		}
 	}

@@ -51,10 +51,10 @@ func (s *Stream) restart() {
 	s.m.sender.changed(s)
 }
 
-// arrived counts the first queued messages that a recount has in their places. It must reach beyond the delivered ones.
-func (s *Stream) arrived(r *recount) (count int) {
-	positions := r.positions[s.delivered.Number-r.after.Number:]
-	for count < min(len(s.queue), len(positions)) && s.queue[count].Position == positions[count] {
+// arrived counts the first queued messages that the recount has in their places. It must reach beyond delivered.
+func (r *recount) arrived(delivered uint64, queue []queued) (count int) {
+	positions := r.positions[delivered-r.after.Number:]
+	for count < min(len(queue), len(positions)) && queue[count].Position == positions[count] {
 		count++
 	}
 	return count
@@ -63,7 +63,7 @@ func (s *Stream) arrived(r *recount) (count int) {
 // recounted takes in a verified receipt for a position that is not the stream's own.
 func (s *Stream) recounted(v *verified) {
 	a, skipped := &v.answer.Attestation, s.delivered.Number-v.recount.after.Number
-	if arrived := s.arrived(v.recount); arrived > 0 {
+	if arrived := v.recount.arrived(s.delivered.Number, s.queue); arrived > 0 {
 		s.goOnAfter(arrived)
 		s.m.report(Delivered{s, a, v.key.Key, v.answer.Path, v.spent, v.recount.contents[skipped:][arrived:], v.locked})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/timer"
 	"github.com/lanternet/lanternet/internal/wire"
+	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
 )
 
@@ -27,11 +28,11 @@ type GiveUp struct{ Stream *Stream }
 
 func (in GiveUp) apply(m *Machine) {
 	if s := in.Stream; len(s.queue) == 0 && s.receipted().number > 0 && !s.abandoned && s.guessing < hasLifted {
-		m.save(s.identity, s.givenUpKey(), s.head())
+		m.save(s.identity, givenUpKey(s.name), s.head())
 	}
 }
 
-func (s *Stream) givenUpKey() []byte { return kv.Key(tableGivenUp, s.name.Recipient[:]) }
+func givenUpKey(name mail.Stream) []byte { return kv.Key(tableGivenUp, name.Recipient[:]) }
 
 func (s *Stream) head() []byte { return wire.Encode(wire.Func(s.codeHead)) }
 
@@ -42,7 +43,7 @@ func restoreGivenUp(streams []*Stream, saved []Record) {
 		heads[string(r.Key)] = r.Value
 	}
 	for _, s := range streams {
-		s.givenUp = len(s.queue) == 0 && bytes.Equal(heads[string(s.givenUpKey())], s.head())
+		s.givenUp = len(s.queue) == 0 && bytes.Equal(heads[string(givenUpKey(s.name))], s.head())
 	}
 }
 

@@ -96,7 +96,7 @@ func (r *receipted) Code(c *wire.Coder) {
 	c.Uint(&r.number)
 }
 
-func (s *Stream) earlierKey() []byte { return kv.Key(tableEarlier, s.name.Recipient[:]) }
+func earlierKey(name mail.Stream) []byte { return kv.Key(tableEarlier, name.Recipient[:]) }
 
 // restoreEarlier has the first stream to each recipient that is yet to ask for its rank ask about the earlier one too.
 func restoreEarlier(streams []*Stream, saved []Record) error {
@@ -142,14 +142,6 @@ func (s *Stream) reportLoss(said *heads, box int, r receipted) bool {
 		s.m.report(RolledBack{s.identity, mail.Outbox, r.name, head + 1, r.number, r.base, false})
 	}
 	return lost
-}
-
-// noteGap counts a member's refusal, which may come long after the courier has turned to another.
-func (k *courier) noteGap(from *member) {
-	if !slices.Contains(k.gaps, from) {
-		k.gaps = append(k.gaps, from)
-	}
-	k.checkHead()
 }
 
 // showable returns the last message that nodes may see. Once another stream has been found rolled back, a stream keeps

@@ -209,7 +209,7 @@ func (k *courier) deadline(r *route, now time.Time) (due time.Time, reason error
 		due, reason = k.postpone(r, f, k.nextCallAt(f.at.Add(f.upload.allowed))), errSilent
 	}
 	for _, f := range r.offers {
-		resend := k.resendTime(f)
+		resend := f.resendTime(k.identity.Resend, k.kept)
 		if f.last > r.accepted || resend <= 0 {
 			continue
 		}
@@ -282,9 +282,8 @@ func (k *courier) watch(now time.Time) time.Time {
 }
 
 // resendTime returns how long a call that is certified may go without its receipt, unless that is for ever.
-func (k *courier) resendTime(f *offer) time.Duration {
-	resend := k.identity.Resend
-	if f.last > k.kept && resend != Once && (resend <= 0 || resend > keptTime) {
+func (f *offer) resendTime(resend time.Duration, kept uint64) time.Duration {
+	if f.last > kept && resend != Once && (resend <= 0 || resend > keptTime) {
 		return keptTime // its member may be keeping the certificate to itself
 	}
 	return resend
@@ -591,7 +590,10 @@ func (k *courier) failed(r *route, err error) {
 		err = fmt.Errorf("%w: %w", mail.ErrPending, err) // it may be about a later guess, which waits until it is the first
 	}
 	if errors.Is(err, mail.ErrGap) {
-		k.noteGap(r.member)
+		if !slices.Contains(k.gaps, r.member) { // its refusal may come long after the courier has turned to another
+			k.gaps = append(k.gaps, r.member)
+		}
+		k.checkHead()
 	}
 	if r.told, r.broken = (time.Time{}), true; k.route != r {
 		k.nudge()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternet/lanternet/address"
+	"github.com/lanternet/lanternet/chain"
 	"github.com/lanternet/lanternet/internal/protocol/kv"
 	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/internal/wire"
@@ -92,8 +93,8 @@ func (id *Identity) allUnlockers() []*unlocker {
 }
 
 // asksForUnlock reports whether a verified receipt of a stream names a lock of its recipient's.
-func (s *Stream) asksForUnlock(receipt *mail.Attestation) bool {
-	return !s.name.Unlocks && receipt.Lock.IsOf(s.m.network, s.name.Recipient)
+func asksForUnlock(n *chain.Network, name mail.Stream, receipt *mail.Attestation) bool {
+	return !name.Unlocks && receipt.Lock.IsOf(n, name.Recipient)
 }
 
 // oweUnlocks is for some messages of a stream, which a receipt that asksForUnlock covers.

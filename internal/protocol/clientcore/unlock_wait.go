@@ -3,6 +3,7 @@ package clientcore
 import (
 	"fmt"
 
+	"github.com/lanternet/lanternet/address"
 	"github.com/lanternet/lanternet/internal/protocol/secrecy"
 	"github.com/lanternet/lanternet/mail"
 	"github.com/lanternet/lanternet/quorum"
@@ -33,15 +34,15 @@ type unlocking struct {
 // answered returns the last message whose receipt the courier has had.
 func (k *courier) answered() uint64 { return max(k.delivered.Number, k.unlocking.upTo) }
 
-// covered returns the last queued message that a receipt proves, or else the last that is delivered.
-func (s *Stream) covered(v *verified) uint64 {
+// lastProved returns the last queued message of a stream that the receipt proves, or else the last that is delivered.
+func (v *verified) lastProved(s *Stream) uint64 {
 	if position := v.answer.Attestation.Position; s.signed(position) {
 		return position.Number
 	}
 	if v.recount == nil || v.answer.Attestation.Position.Number <= s.delivered.Number {
 		return s.delivered.Number
 	}
-	return s.delivered.Number + uint64(s.arrived(v.recount))
+	return s.delivered.Number + uint64(v.recount.arrived(s.delivered.Number, s.queue))
 }
 
 // awaitsUnlock takes a verified attestation if that is a receipt which must wait, and reports whether.
@@ -50,11 +51,11 @@ func (k *courier) awaitsUnlock(v *verified) bool {
 	if v.box != mail.Inbox || a.Lock.IsZero() && wait.receipts == 0 {
 		return false
 	}
-	last := k.covered(v)
-	if last == k.delivered.Number || wait.receipts == 0 && !k.asksForUnlock(a) {
+	last := v.lastProved(k.Stream)
+	if last == k.delivered.Number || wait.receipts == 0 && !asksForUnlock(k.m.network, k.name, a) {
 		return false
 	}
-	if last > k.answered() && k.asksForUnlock(a) {
+	if last > k.answered() && asksForUnlock(k.m.network, k.name, a) {
 		k.oweUnlocks(a.Lock, k.between(k.answered(), last))
 	}
 	if last > k.accepted && k.signed(a.Position) {
@@ -88,13 +89,13 @@ func stillLocked(messages []queued, failure error) (numbers []uint64) {
 	return numbers
 }
 
-// unlockTrouble returns why a stream's first message waits for its unlock, or nil if it does not.
-func (s *Stream) unlockTrouble() error {
-	if s.courier == nil || s.courier.unlocking.receipts == 0 {
+// trouble returns why the first message to a recipient waits for its unlock, or nil if it does not.
+func (w unlocking) trouble(id *Identity, to address.Address) error {
+	if w.receipts == 0 {
 		return nil
 	}
-	for _, u := range s.identity.allUnlockers() {
-		if u.to == s.name.Recipient && u.stream != nil && u.stream.Trouble() != nil {
+	for _, u := range id.allUnlockers() {
+		if u.to == to && u.stream != nil && u.stream.Trouble() != nil {
 			return fmt.Errorf("%w: %v", errUnlocking, u.stream.Trouble()) //nolint:errorlint // it is not this stream's refusal
 		}
 	}
