@@ -23,4 +23,4 @@ All were argued, and only the chosen ones built.
 
 ## What is left
 
-A restore that no neighbour shows within two hours, or from snapshots under 30 s old, is still [KN7](bugs/KN7.md).
+A restore that no neighbour shows within two hours, or from snapshots under 30 s old, is still [KN7](bugs/KN7.md). A keeper that is briefly away can hide one too ([LY4](bugs/LY4.md), [WY5](bugs/WY5.md)).

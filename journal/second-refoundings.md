@@ -21,7 +21,7 @@ Two restored anchors and one that was away are a quorum ([HX2](bugs/HX2.md)).
 
 | Option | Verdict |
 |---|---|
-| No hearing decides until the anchors have copied each other | Argued only. A power cut beside one dead anchor would stop every revival. A revival needs a quorum of members that have caught up, which guards it already. |
+| No hearing decides until the anchors have copied each other | Argued only. A power cut beside one dead anchor would stop every revival. A revival needs a quorum of members that have caught up, which guards it, but not after a refounding ([HY1](bugs/HY1.md)). |
 | A copy from any two others is enough | It forks in the model, since restored anchors copy each other. |
 | An anchor is sure or not, for its whole run | Argued only. Beside a dead anchor, none would ever be sure again. |
 | **Each anchor says since when it remembers** | Chosen. It cannot have forgotten an entry of a key that was made in its present run. |
