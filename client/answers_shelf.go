@@ -42,7 +42,7 @@ type hiddenFields struct {
 
 func (s *shelf) put(l Letter) error {
 	name := l.answerKey().Fingerprint()
-	if _, known := s.trayOf(name).index[name]; known || !s.c.hasWrittenTo(l.From) {
+	if _, known := s.trayOf(name).index[name]; known || !s.hasWrittenTo(l.From) {
 		return nil
 	}
 	if s.newer.bytes >= maxTray {
@@ -119,8 +119,8 @@ func (t *tray) read(at shelved) (l Letter, err error) {
 	return l, nil
 }
 
-func (c *Client) hasWrittenTo(to Identity) bool {
-	c.driver.mu.Lock()
-	defer c.driver.mu.Unlock()
-	return c.sender.streams[to.Address()] != nil
+func (s *shelf) hasWrittenTo(to Identity) bool {
+	s.c.driver.mu.Lock()
+	defer s.c.driver.mu.Unlock()
+	return s.c.sender.streams[to.Address()] != nil
 }

@@ -38,7 +38,7 @@ func (h Headcount) count() call.Headcount {
 // Headcount pings every member of the section that holds an address. A member that offers no API counts as up.
 // If a quorum is up, Headcount also asks whether the members hear each other.
 func (c *Client) Headcount(ctx context.Context, a address.Address) (Headcount, error) {
-	count, up, err := c.pingSection(ctx, a)
+	count, up, err := pingSection(ctx, c, a)
 	if err != nil || count.Short() {
 		return count, err
 	}
@@ -66,7 +66,7 @@ func countStalled(ctx context.Context, members []remote.Node) int {
 }
 
 // pingSection also returns the members that have answered, the quickest first.
-func (c *Client) pingSection(ctx context.Context, a address.Address) (count Headcount, up []remote.Node, err error) {
+func pingSection(ctx context.Context, c *Client, a address.Address) (count Headcount, up []remote.Node, err error) {
 	_, census, err := c.Census(ctx, a)
 	if err != nil {
 		return Headcount{}, nil, err
@@ -106,7 +106,7 @@ func (c *Client) Diagnose(ctx context.Context, to address.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*countTime)
 	defer cancel()
 	for i, a := range []address.Address{c.Identity().Address(), to} {
-		if count, _, err := c.pingSection(ctx, a); err == nil && count.Short() {
+		if count, _, err := pingSection(ctx, c, a); err == nil && count.Short() {
 			return fmt.Errorf("the %s section has no quorum: %v", []string{"sender's", "recipient's"}[i], count)
 		}
 	}

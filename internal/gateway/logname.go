@@ -100,8 +100,9 @@ func (j *journal) saveLogName(name logName) error {
 var searching = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
 // findLog returns the log's identity. One that was found before does not wait behind searches.
-func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Secret, err error) {
-	if secret := name.searchAmong(&g.config.Client, 1); secret != nil {
+func (j *journal) findLog(ctx context.Context, name logName, config *client.Config) (*quorum.Secret, error) {
+	secret := name.searchAmong(config, 1)
+	if secret != nil {
 		return secret, nil
 	}
 	select {
@@ -111,8 +112,8 @@ func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Sec
 		return nil, context.Cause(ctx)
 	}
 	for secret == nil { // each step is saved, or a gateway that keeps being killed might never get there
-		secret = name.search(&g.config.Client)
-		if err := cmp.Or(g.journal.mustSave(g.journal.saveLogName(name)), context.Cause(ctx)); err != nil {
+		secret = name.search(config)
+		if err := cmp.Or(j.mustSave(j.saveLogName(name)), context.Cause(ctx)); err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +122,7 @@ func (g *Gateway) findLog(ctx context.Context, name logName) (secret *quorum.Sec
 
 // keepOwnLog gives the log its clients, which have no directories, and runs its keeper.
 func (g *Gateway) keepOwnLog(name logName) error {
-	secret, err := g.findLog(g.keys.keeping, name)
+	secret, err := g.journal.findLog(g.keys.keeping, name, &g.config.Client)
 	if err != nil {
 		return err
 	}

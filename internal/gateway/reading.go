@@ -137,17 +137,17 @@ func (g *Gateway) eachLetter(ctx context.Context, pass func(context.Context, *cl
 		g.reading.refuse()
 		g.jobs.lessor.recall()
 		if g.config.distributes() {
-			g.awaitListing(ctx)
+			awaitListing(ctx, g.client)
 			g.reading.want()
 		}
 		resume()
 	}
 }
 
-// awaitListing returns once the gateway has been added to the devices, or ctx has ended.
-func (g *Gateway) awaitListing(ctx context.Context) {
+// awaitListing returns once a client has been added to the devices, or ctx has ended.
+func awaitListing(ctx context.Context, c *client.Client) {
 	for pause(ctx, unlistedRetry) == nil {
-		if !errors.Is(g.client.Enrol(ctx), client.ErrUnlisted) {
+		if !errors.Is(c.Enrol(ctx), client.ErrUnlisted) {
 			return
 		}
 	}

@@ -57,9 +57,9 @@ func isAmong(letter *client.Letter, numbers map[mail.Stream]uint64) bool {
 }
 
 // keepSifting finds the discards that other programs make, until ctx ends.
-func (g *Gateway) keepSifting(ctx context.Context) error {
+func keepSifting(ctx context.Context, siftWithin func(context.Context, time.Duration)) error {
 	for pause(ctx, siftTime) == nil {
-		g.siftWithin(ctx, siftTime)
+		siftWithin(ctx, siftTime)
 	}
 	return context.Cause(ctx)
 }

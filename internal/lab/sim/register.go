@@ -93,7 +93,7 @@ func (op *operator) standBy() {
 		w.runUntil(params.Lifetime+3*register.Patience(w.Network)+Deadline, mended)
 		if anchor := op.doubtfulAnchor(); anchor != nil && !mended() && !w.failed() {
 			w.note("rescue order", "at", anchor)
-			w.orderAt(anchor, nil).Deliver()
+			newOrder(w, anchor, nil).Deliver()
 			w.runUntil(2*register.Patience(w.Network)+Deadline, mended)
 		}
 		// The anchors and the neighbours have the time that P4 allows, to hear of the new key.

@@ -62,10 +62,12 @@ type Order struct {
 
 // Order does what `lanternet rescue` does, short of delivering the order. The operators cannot reach some nodes.
 func (w *World) Order(unreachable ...*Node) *Order {
-	return w.orderAt(w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return n.anchor && n.Up() })], unreachable)
+	anchor := w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return n.anchor && n.Up() })]
+	return newOrder(w, anchor, unreachable)
 }
 
-func (w *World) orderAt(anchor *Node, unreachable []*Node) *Order {
+// newOrder surveys the network from an anchor, and signs what can be rescued.
+func newOrder(w *World, anchor *Node, unreachable []*Node) *Order {
 	nodes := apis{w, unreachable}
 	o := &Order{survey: must(survey.Take(context.Background(), w.Network, nodes, anchor.Contact.API))}
 	o.Findings, _ = o.survey.Findings(context.Background(), w.Now())

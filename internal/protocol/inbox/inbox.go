@@ -32,7 +32,7 @@ type Inbox struct {
 	recordings map[stream.Slot]*recording // the latest of each inbox
 	receipts   map[stream.Slot]issued
 	spread     spread
-	reclaims   map[reclaim]*reclaimed
+	reclaims   reclaims
 	gaps       map[mail.Stream]*gap
 	extending  map[mail.Stream]func() // what follows the round for a stream's sequel, while one is under way
 	closed     map[mail.Stream]bool   // by their sources, of those whose mail this node has set aside
@@ -66,6 +66,6 @@ func (in *Inbox) Touched(before, after *stream.Entry) {
 func (in *Inbox) Shed() {
 	in.shedInboxes()
 	in.enlist()
-	in.shedReclaims()
+	in.reclaims.shedOld(in.Env.Now)
 	in.shedGaps()
 }

@@ -34,7 +34,7 @@ type reclaimed struct {
 
 // reclaim asks one member of a stream's source for a certificate. The caller comes again if none does.
 func (in *Inbox) reclaim(stream mail.Stream, position mail.Position) {
-	switch r := in.openReclaim(reclaim{stream, position}); {
+	switch r := in.reclaims.open(reclaim{stream, position}, in.Env); {
 	case r == nil:
 	case !in.certifiesItself(stream, position):
 		in.AskAgain(stream.Owner(mail.Outbox), stream, position)
@@ -46,7 +46,7 @@ func (in *Inbox) reclaim(stream mail.Stream, position mail.Position) {
 // reclaimUnlessClosed is reclaim for a stream that is most likely closed. It first waits for the answers to a
 // question, since a source takes far fewer requests for a certificate than questions.
 func (in *Inbox) reclaimUnlessClosed(stream mail.Stream, position mail.Position) {
-	r := in.openReclaim(reclaim{stream, position})
+	r := in.reclaims.open(reclaim{stream, position}, in.Env)
 	if r == nil {
 		return
 	}
@@ -55,21 +55,6 @@ func (in *Inbox) reclaimUnlessClosed(stream mail.Stream, position mail.Position)
 			in.AskAgain(stream.Owner(mail.Outbox), stream, position)
 		}
 	})
-}
-
-// openReclaim returns nil if the reclaim is under way already, or there is no room for it.
-func (in *Inbox) openReclaim(name reclaim) *reclaimed {
-	if len(in.reclaims) >= delivery.MaxReclaims {
-		in.shedClosed()
-	}
-	if _, asked := in.reclaims[name]; asked || len(in.reclaims) >= delivery.MaxReclaims {
-		return nil
-	}
-	if in.reclaims == nil {
-		in.reclaims = map[reclaim]*reclaimed{}
-	}
-	in.reclaims[name] = &reclaimed{asked: in.Env.Now}
-	return in.reclaims[name]
 }
 
 // certifiesItself reports whether a position is for the destination to certify, and not for the source.
@@ -135,13 +120,30 @@ func (in *Inbox) awaitsCertificate(a *mail.Attestation) bool {
 	return false
 }
 
-// shedClosed makes room for the questions of a former member's next offer, which comes a tick after the last.
-func (in *Inbox) shedClosed() {
-	maps.DeleteFunc(in.reclaims, func(_ reclaim, r *reclaimed) bool {
-		return r.closed && in.Env.Now.Sub(r.asked) >= term.Tick(in.Env)
-	})
+// reclaims are the ones under way. The zero value is ready for use.
+type reclaims map[reclaim]*reclaimed
+
+// open returns nil if the reclaim is under way already, or there is no room for it.
+func (all *reclaims) open(name reclaim, e *env.Env) *reclaimed {
+	if len(*all) >= delivery.MaxReclaims {
+		all.shedClosed(e)
+	}
+	if _, asked := (*all)[name]; asked || len(*all) >= delivery.MaxReclaims {
+		return nil
+	}
+	if *all == nil {
+		*all = reclaims{}
+	}
+	r := &reclaimed{asked: e.Now}
+	(*all)[name] = r
+	return r
 }
 
-func (in *Inbox) shedReclaims() {
-	maps.DeleteFunc(in.reclaims, func(_ reclaim, r *reclaimed) bool { return in.Env.Now.Sub(r.asked) > delivery.ReclaimFor })
+// shedClosed makes room for the questions of a former member's next offer, which comes a tick after the last.
+func (all *reclaims) shedClosed(e *env.Env) {
+	maps.DeleteFunc(*all, func(_ reclaim, r *reclaimed) bool { return r.closed && e.Now.Sub(r.asked) >= term.Tick(e) })
+}
+
+func (all *reclaims) shedOld(now time.Time) {
+	maps.DeleteFunc(*all, func(_ reclaim, r *reclaimed) bool { return now.Sub(r.asked) > delivery.ReclaimFor })
 }

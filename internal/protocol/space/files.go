@@ -19,26 +19,27 @@ var LargestFile = int64((&mail.Envelope{Size: mail.MaxFile}).Parts()) *
 // heavy has, by recipient, the accounts with so much unread mail that they may be held to their shares.
 type heavy map[name]map[name]bool
 
-func (a *Accounts) noteHeavy(recipient, owner name, unread int64) {
-	if unread < max(a.limits.Mailbox/leastShare-largest, largest) {
-		delete(a.heavy[recipient], owner)
-		if len(a.heavy[recipient]) == 0 {
-			delete(a.heavy, recipient)
+// note takes how much unread mail an account has in a mailbox of a given limit.
+func (h heavy) note(recipient, owner name, unread, limit int64) {
+	if unread < max(limit/leastShare-largest, largest) {
+		delete(h[recipient], owner)
+		if len(h[recipient]) == 0 {
+			delete(h, recipient)
 		}
 		return
 	}
-	if a.heavy[recipient] == nil {
-		a.heavy[recipient] = map[name]bool{}
+	if h[recipient] == nil {
+		h[recipient] = map[name]bool{}
 	}
-	a.heavy[recipient][owner] = true
+	h[recipient][owner] = true
 }
 
 // heaviest reports whether no account has more unread mail in a mailbox than a given one.
-func (a *Accounts) heaviest(recipient, owner name) bool {
-	for other := range a.heavy[recipient] {
-		if a.pairs[other].unread > a.pairs[owner].unread {
+func (h heavy) heaviest(recipient, owner name, pairs map[name]account) bool {
+	for other := range h[recipient] {
+		if pairs[other].unread > pairs[owner].unread {
 			return false
 		}
 	}
-	return a.heavy[recipient][owner]
+	return h[recipient][owner]
 }

@@ -188,7 +188,7 @@ func (a *Accounts) charge(before, after *stream.Entry) {
 		a.countReleasers(before, after)
 	}
 	if max(old.unread, now.unread) >= largest {
-		a.noteHeavy(nameOf(a, after.Stream.Recipient), owner, now.unread)
+		a.heavy.note(nameOf(a, after.Stream.Recipient), owner, now.unread, a.limits.Mailbox)
 	}
 	if a.pairs[owner] = now; now.total == 0 {
 		delete(a.pairs, owner)
@@ -228,7 +228,8 @@ func (a *Accounts) Room(s *mail.Stream) int64 {
 	limit, writers := a.limits.Mailbox, int64(a.writers[nameOf(a, s.Recipient)])
 	share := limit / min(max(writers, 1), leastShare)
 	room := max(limit-a.ledger.Totals.Mailbox(s.Recipient), share-own.unread)
-	if file := min(LargestFile, limit) - own.unread; file > room && a.heaviest(nameOf(a, s.Recipient), owner) {
+	file := min(LargestFile, limit) - own.unread
+	if file > room && a.heavy.heaviest(nameOf(a, s.Recipient), owner, a.pairs) {
 		room = file
 	}
 	if own.unread == 0 || a.mayRule(s) {
