@@ -12,4 +12,4 @@ Within 4 s the six have a second successor. They give receipts, and a drain exit
 
 **Tried.** Nothing yet. An anchor that may have forgotten an entry could vote for a revival only on a rescue order, or once so many members have caught up that no refounding can hide among the rest. With a minority restored, that is in effect all. Add members' claims to `model/refounding_test.go` first. The cost would be a person after a power cut beside a dead anchor and a dead member.
 
-**Test.** None yet ([KN16](KN16.md)).
+**Test.** `TestRestoredMembersReviveNoKeyThatWasRefounded`.

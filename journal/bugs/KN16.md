@@ -16,9 +16,6 @@ State: open.
 | [LM5](LM5.md) | Its test demands only the total. None has been written for one sender. |
 | [LM6](LM6.md) | Its test demands only the general warning. |
 | [LM8](LM8.md) | Neither of its tests builds the case. |
-| [HY1](HY1.md) | Not written yet. It has shown on real processes. |
-| [LY4](LY4.md) | Not written yet. It has shown on real processes. |
-| [WY5](WY5.md) | Not written yet. It has shown on real processes. |
 | [AD11](AD11.md) | Not written yet. |
 | [GX22](GX22.md) | Not written yet. It has shown on real processes. |
 | [GX23](GX23.md) | Not written yet. It has shown with a reader of 252d2197. |

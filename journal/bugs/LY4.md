@@ -10,4 +10,4 @@ State: open.
 
 **Tried.** Nothing yet. The timeout could pass only the key. The member would go on asking each silent keeper for `RestoredFor`, keep the gaps, and leave no counter with a keeper that has yet to answer. That brings the notice and the refill when the keeper returns. For drains meanwhile, a neighbour whose keeper is in doubt or has just restarted should not count while another is silent. Or a keeper could return the old counter whenever a deposit comes from a new run, as `Counters.Receive` does among fellows.
 
-**Test.** None yet ([KN16](KN16.md)).
+**Test.** `TestARestoreOfTwoNeighboursIsFoundThoughTheOthersAreLate`.

@@ -10,9 +10,9 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## Lost mail and wrong answers
 
-- [HY1](HY1.md): With the register, two restored anchors can fork a refounded key by a revival.
-- [LY4](LY4.md): If two neighbours are restored while a third section is out of reach, mail with a receipt is lost and drains are complete.
-- [WY5](WY5.md): One absent node of a neighbour can hide a majority's restore from drains.
+- [HY1](HY1.md): With the register, two restored anchors can fork a refounded key by a revival. (`TestRestoredMembersReviveNoKeyThatWasRefounded`)
+- [LY4](LY4.md): If two neighbours are restored while a third section is out of reach, mail with a receipt is lost and drains are complete. (`TestARestoreOfTwoNeighboursIsFoundThoughTheOthersAreLate`)
+- [WY5](WY5.md): One absent node of a neighbour can hide a majority's restore from drains. (`TestOneAbsentKeeperHidesNoRestore`)
 - [KN13](KN13.md): Without `--lines`, `send` takes the death of a pipe's writer for the end of its message. (`TestOpenBugs/KN13`)
 - [LO74](LO74.md): A gateway sends a key again if a restore takes it from the key log, and the state is lost before the gateway next writes or starts. (`TestARollbackThatNoWriterHasNoticedFreesOnlyTheKeysOfTheLostPages`)
 - [GS1](GS1.md): A gateway's receipt stops being proof if it gets no stamp for five hours, and over 1,024 messages follow it. (`TestAReceiptIsBridgedToTheEndOfItsStream`)

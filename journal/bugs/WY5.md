@@ -10,4 +10,4 @@ State: open.
 
 **Tried.** Nothing yet. A member should go on asking silent keepers, as for [LY4](LY4.md). Until its own keeper has answered, it should not count as intact if a fellow gives a notice. It could also take a fellow's proof of a rollback as a restore, or leave counters with several keepers.
 
-**Test.** None yet ([KN16](KN16.md)).
+**Test.** `TestOneAbsentKeeperHidesNoRestore`. There all four members count as intact, which is more than the cause above explains.
