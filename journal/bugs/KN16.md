@@ -13,6 +13,9 @@ State: open.
 | Bug | Why it has none |
 |---|---|
 | [LS3](LS3.md) | It has shown in one seed of a thousand, by about a second. A script with up to eight clients and a silent third took 18 s. |
+| [LY5](LY5.md) | Not written yet. It has shown once. |
+| [RT9](RT9.md) | Not written yet. |
+| [SY5](SY5.md) | Not written yet. |
 | [LM5](LM5.md) | Its test demands only the total. None has been written for one sender. |
 | [LM6](LM6.md) | Its test demands only the general warning. |
 | [LM8](LM8.md) | Neither of its tests builds the case. |

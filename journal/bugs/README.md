@@ -34,6 +34,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [WA43](WA43.md): After an upgrade from 626e01b6, flushed mail can return if a device had been removed.
 - [LM2](LM2.md): A pass that a node's disk has forgotten works once more.
 - [AD11](AD11.md): Mail from an identity's devices has no order if they have different keys or grants.
+- [LY5](LY5.md): A busy node can miss that a backup of under 10 s was copied over its store.
+- [RT9](RT9.md): Several fixes cure only the usual case.
 
 ## A section stops, or refuses new mail
 
@@ -56,6 +58,7 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 
 ## A client stops
 
+- [SY5](SY5.md): A file to 10,000 recipients takes over a gigabyte of memory.
 - [GX22](GX22.md): A saved message waits until its recipient reads, if a backup of the sender has lifted the message before it.
 - [GX23](GX23.md): One letter that a reader cannot decode stops all of its reading.
 - [HG119](HG119.md): While its section has no quorum, a reader that follows its mailbox waits, though a drain gets the mail. Nothing is lost. (`TestOpenBugs/HG119`)
