@@ -208,6 +208,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these in order. [The 
 - [Why planted bugs survived](planted-bugs.md)
 - [Runs of the tests, and tests that were replaced](test-runs.md)
 - [Tests that failed by chance](failures-by-chance.md)
+- [The fixes since 16816792, and what has checked them](fixes-since-16816792.md)
 - [The checks after the last fixes](last-checks.md), and [what the reviews of the fixes left over](review-of-fixes.md)
 - [One sweep for both clients and the gateway](sweep.md), and [independent checks since 252d2197](independent-checks.md), and [a review of changed tests](changed-tests.md)
 - [The promises at aae01a19](promises-at-aae01a19.md)

@@ -142,3 +142,14 @@ After 845024e4 no test file was deleted, and no fault test's limit or seed was e
 | The anchors that can fork an expired key | **Stated more widely:** three restored ones can too. |
 | The simulator's restores, and its stale anchors | **Stricter** |
 | `make test` runs four groups at once | **As strict.** Every stage runs, and three no longer use cached results. Tests with a real clock now share the cores. |
+
+## A second reading, at 66d929e8
+
+This review is model-labelled, and by reading alone. All other changed tests are as strict, or stricter.
+
+| Change | Verdict |
+|---|---|
+| `sim --register` gives a rescue order after anchors have restarted | **Looser, by more than [HX2](bugs/HX2.md)'s cost.** Any restart counts, even one from before the key, and the order covers every stopped section. `finishUnaided` cannot tell that it was aided. This is still to be narrowed. |
+| The limits on words leave out the README's known issues | **Looser,** by about 500 words, so that no limit keeps a bug off that list. |
+| The open bugs that CI does not show ([KN16](bugs/KN16.md)) | **Fourteen more** |
+| Random lists of partners | **Slightly looser:** none starts a line with a cell that begins with `#`, which is now refused. |

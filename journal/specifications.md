@@ -40,7 +40,7 @@ client from the short ones.
 
 ## The second cut
 
-The features since 252d2197 had brought the manual from 40,100 words to 47,900. `go test ./docs` now holds it under 40,000, and the README within 1,200.
+The features since 252d2197 had brought the manual from 40,100 words to 47,900. `go test ./docs` now holds it under 40,000, and the README within 1,200. Neither count includes the list of known issues.
 That count has the top-level pages and `docs/`. It leaves out the READMEs of `model`, `workloads`, `testdata/vectors`, `tools/outsider` and the TypeScript client, which have about 8,300 words.
 
 | Page | Words before | After | What went |

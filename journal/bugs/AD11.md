@@ -2,7 +2,7 @@
 
 State: open.
 
-**Found by.** A review of the promises against the brief, by reading.
+**Found by.** A review of the promise of order for each sender, by reading.
 
 **How it showed.** A letter that one such device sends after another's receipt can be read first. Since [GX10](GX10.md)'s fix, that holds for two grants of one key too, which a Go reader of 16816792 often kept in order.
 

@@ -16,6 +16,8 @@ State: open.
 | [LY5](LY5.md) | Not written yet. It has shown once. |
 | [RT9](RT9.md) | Not written yet. |
 | [SY5](SY5.md) | Not written yet. |
+| [WY6](WY6.md) | Not written yet. |
+| [WY7](WY7.md) | Not written yet. |
 | [LM5](LM5.md) | Its test demands only the total. None has been written for one sender. |
 | [LM6](LM6.md) | Its test demands only the general warning. |
 | [LM8](LM8.md) | Neither of its tests builds the case. |

@@ -36,6 +36,8 @@ To open one, do the reverse. Then run `go test ./internal/lab/knownbug -update`,
 - [AD11](AD11.md): Mail from an identity's devices has no order if they have different keys or grants.
 - [LY5](LY5.md): A busy node can miss that a backup of under 10 s was copied over its store.
 - [RT9](RT9.md): Several fixes cure only the usual case.
+- [WY6](WY6.md): After a partition, a member is ready before it has the mail that it missed.
+- [WY7](WY7.md): A node that is started on a stalled disk fails `/livez`.
 
 ## A section stops, or refuses new mail
 
