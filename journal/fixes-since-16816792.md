@@ -11,7 +11,7 @@ Six independent tests on real processes found 25 more. The first three ran on th
 | The core under faults, with its record checked against the promises. None of 4,647 accepted messages was lost, repeated or misordered. | GY4 | A rest of GY4 |
 | The clients and the gateway | LY1, WY1 to WY3, GY2, GY3 | |
 | The operator's tools | LY2, LY3, WY4, GY1 | |
-| The fixes of `send` and the gateway | SY1 to SY5 | SY5 |
+| The fixes of `send` and the gateway | SY5, a regression in WX4, and rests of WX6, LX18 and LX4, which those files record | SY5 |
 | The fixes of the work queue | RY10, RY2 to RY4 | RY2, RY3 |
 | The fixes of restores, the register and health | HY1, LY4, WY5 to WY7 | All |
 
