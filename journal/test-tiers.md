@@ -93,3 +93,20 @@ The tests of `client` and `internal/gateway` mostly run in turn, and end `unit` 
 | Move the heaviest simulations to a target for large machines. | They fit into the CPU that the other stages leave. |
 | A semaphore in `BesideIfRoom`. | A test that waits for it holds one of the slots of `-parallel`, which the holder's subtests may need. |
 | Go's default of one test for each core. | Not tried. `TestApplications` alone takes 377 s, so it could save at most four minutes. |
+
+## Four groups side by side
+
+The stages with a real clock still took 42 minutes in turn. Now `race` and `unit` run beside `live`, `open-bugs` and `typescript`, at nice 5, and the linters beside the simulator. The three that rebuild the TypeScript client stay in one group. `-trimpath` lets checkouts share the build cache.
+
+At 66d929e8 a fresh clone passed in 32 minutes on eight cores, with a warm build cache, and used 225 minutes of CPU. So the cores are the bottleneck, and the simulator's tests are 90 of those minutes. Their profile is flat. A cold cache adds a few minutes (calculated). No test was dropped.
+
+| Stage | Seconds |
+|---|---|
+| `live`, `open-bugs`, `typescript` | 581, 520, 144 |
+| `race`, `unit` | 710, 295 |
+| `lint`, `lanes`, `cross` | 226, 108, 284 |
+| `simulated` | 1,810 |
+| `lab`, afterwards | 132 |
+
+`live`, `open-bugs` and `typescript` also passed twice beside other work that kept the load average at 50 to 90.
+There `TestDeletedMailIsFreedThoughTheFirstTryHadNoRoom` once ran out of its three minutes under the race detector, while the simulator had been given priority over it. By reading, `Reclaim` rests for nine times as long as a compaction took, and that one was starved. The test is unchanged.
